@@ -180,7 +180,13 @@ impl Modules {
         let cell = self.templates.cell(hash);
         let was_loaded = cell.initialized();
         let load = async || {
-            let loaded = self.templates.launcher.load(self.find_artifact(hash).await?).await;
+            let loaded = match hash.base() {
+                Some(base) => {
+                    let base = Box::pin(self.template(&base)).await?;
+                    base.overlaid(self.fetch_module(hash).await?).await
+                }
+                None => self.templates.launcher.load(self.find_artifact(hash).await?).await,
+            };
             loaded.map_err(|error| CodeError::Unusable(error.to_string()))
         };
         let template = waiting_for(Wait::Module, cell.get_or_try_init(load)).await;

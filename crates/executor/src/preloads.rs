@@ -1,6 +1,6 @@
 //! Keeps this executor's modules as the leader has listed them: loaded, or left to the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,9 +33,10 @@ impl Preloads {
         restorer: &Arc<Restorer>,
     ) -> bool {
         let Some(all) = self.pages.add(page) else { return false };
-        let [loaded, store_only] = [ModuleUse::Loaded, ModuleUse::StoreOnly].map(|wanted| {
-            Vec::from_iter(all.iter().filter(|it| it.1 == wanted).map(|it| it.0.clone()))
-        });
+        let loaded = all.iter().filter(|it| it.1 == ModuleUse::Loaded);
+        let loaded = Vec::from_iter(BTreeSet::from_iter(loaded.flat_map(|it| it.0.with_base())));
+        let store_only = all.iter().map(|it| it.0.clone()).filter(|it| !loaded.contains(it));
+        let store_only = Vec::from_iter(store_only);
         restorer.modules.retain(&loaded);
         if let Some(spare) = Spare::unlisted_modules(&restorer.layers, all.iter().map(|it| &it.0)) {
             spare.delete();

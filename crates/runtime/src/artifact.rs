@@ -26,16 +26,17 @@ pub(crate) const VERSION: u32 = 4;
 
 /// What a program needs of its module besides machine code.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ModuleMetadata {
+pub(crate) struct ModuleMetadata<'a> {
     pub module: String,
     /// Of all that the machine code depends on, which is the engine and the module without its files.
     pub code_digest: [u8; 32],
     /// The module's own section, unchanged. It says which builds can run the module, and those are
     /// not the same as the builds that can load this code.
-    pub section: Option<Bytes>,
+    #[serde(borrow, with = "serde_bytes")]
+    pub section: Option<&'a [u8]>,
 }
 
-pub(crate) fn pack(elf: Vec<u8>, metadata: &ModuleMetadata, key: &CodeKey) -> Vec<u8> {
+pub(crate) fn pack(elf: Vec<u8>, metadata: &ModuleMetadata<'_>, key: &CodeKey) -> Vec<u8> {
     let elf_bytes = elf.len() as u64;
     let mut artifact = postcard::to_extend(metadata, elf).expect("metadata is plain data");
     artifact.extend(elf_bytes.to_le_bytes());
@@ -55,8 +56,9 @@ impl Artifact {
     /// Checks every byte, and that this build can run the module.
     pub(crate) fn verify(bytes: Bytes, key: &CodeKey) -> Result<Self, LoadError> {
         let (_, metadata) = unpack(check_tag(&bytes, key)?)?;
-        module::decode_files(metadata.section.as_deref())?;
-        Ok(Self { module: ModuleHash(metadata.module), bytes })
+        module::decode_files(metadata.section.map(|it| bytes.slice_ref(it)).as_ref())?;
+        let module = ModuleHash(metadata.module);
+        Ok(Self { bytes, module })
     }
 
     /// The module that it was compiled from.
@@ -77,7 +79,7 @@ pub(crate) fn check_tag<'a>(artifact: &'a [u8], key: &CodeKey) -> Result<&'a [u8
 }
 
 /// Returns the ELF and the metadata of an artifact that has been verified.
-pub(crate) fn unpack(artifact: &[u8]) -> Result<(&[u8], ModuleMetadata), LoadError> {
+pub(crate) fn unpack(artifact: &[u8]) -> Result<(&[u8], ModuleMetadata<'_>), LoadError> {
     let (rest, _tag) = artifact.split_last_chunk::<{ CodeKey::TAG_BYTES }>().ok_or_else(damaged)?;
     let (rest, version) = rest.split_last_chunk().ok_or_else(damaged)?;
     let version = u32::from_le_bytes(*version);

@@ -34,12 +34,11 @@ mod world;
 
 pub use artifact::Artifact;
 pub use chunk::CHUNK_BYTES_MAX;
-pub use edits::edits_between;
 pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};
 pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, FILES_MEMORY, Files};
-pub use module::{attach_files, detach_files, module_hash, prepare};
+pub use module::{attach_files, attached_files, check_overlay, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
 pub use recorder::notes_in;
 pub use sleeper::Sleeper;

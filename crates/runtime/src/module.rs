@@ -1,14 +1,18 @@
 //! From an author's Wasm to the self-contained module that programs are pinned to.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
 use driftwood_component::Import;
 use driftwood_protocol::envelope::Unreadable;
+use driftwood_protocol::overlay::{Project, ProjectFiles, root_of};
 use driftwood_protocol::{FormatLevel, ModuleHash, edition};
 use sha2::{Digest, Sha256};
 use wasm_encoder::Section;
 use wasmparser::types::{EntityType, Types};
 use wasmparser::{Parser, Payload, ValidPayload, Validator, WasmFeatures};
 
-use crate::format::{self, Convert, stored, v1};
+use crate::format::{self, Convert, stored};
 use crate::host::Bundle;
 use crate::{Files, LoadError, preview1, preview2};
 
@@ -38,6 +42,7 @@ const INTERFACE: FormatLevel = FormatLevel::V2;
 pub fn prepare(wasm: &[u8], files: &Files) -> Result<Vec<u8>, LoadError> {
     let files = &attached_files(wasm)?.overlaid_with(files);
     bundle(files)?;
+    let wasm = Project::of(wasm).map_or(wasm, |it| it.shared);
     let flattened = Parser::is_component(wasm).then(|| flatten(wasm)).transpose()?;
     if flattened.is_none() {
         check(wasm)?;
@@ -59,29 +64,35 @@ pub fn attach_files(wasm: &mut Vec<u8>, files: &Files) {
     wasm_encoder::CustomSection { name: ATTACHMENT.into(), data }.append_to(wasm);
 }
 
-/// Undoes [`attach_files`]. Wasm that has no files at its end is given back whole.
-pub fn detach_files(wasm: &[u8]) -> Result<(&[u8], Files), LoadError> {
-    let mut end = 0;
-    for payload in Parser::new(0).parse_all(wasm) {
-        match payload.map_err(invalid)? {
-            Payload::CustomSection(it)
-                if it.name() == ATTACHMENT && it.range().end == wasm.len() =>
-            {
-                return Ok((&wasm[..end], decode_files(Some(it.data()))?.1));
-            }
-            other => end = other.as_section().map_or(end, |(_, range)| range.end.max(end)),
-        }
-    }
-    Ok((wasm, Files::default()))
+/// The files that an author's Wasm brings: those that were attached, and then its project's.
+pub fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
+    let project = Project::of(wasm);
+    let own = project.as_ref().map(Project::files).transpose().map_err(unreadable)?;
+    let section = match project {
+        Some(project) if project.abridged_source().is_some() => None,
+        _ => last_section(wasm, ATTACHMENT)?.map(Bytes::copy_from_slice),
+    };
+    Ok(decode_files(section.as_ref())?.1.overlaid_with(&own.unwrap_or_default().into()))
 }
 
-fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
-    Ok(decode_files(last_section(wasm, ATTACHMENT)?)?.1)
+/// Refuses `files` that cannot be laid over those of `base`, a module from [`prepare`], or that are no
+/// bundle by themselves. Returns the names in the base's root.
+pub fn check_overlay(
+    base: Option<&Bytes>,
+    files: &ProjectFiles,
+) -> Result<BTreeSet<String>, LoadError> {
+    let section = match base {
+        Some(base) => section_of(base)?.map(|it| base.slice_ref(it)),
+        None => None,
+    };
+    let (_, shared) = decode_files(section.as_ref())?;
+    let roots = shared.iter().map(|(path, _)| root_of(path).to_owned()).collect();
+    bundle(&shared.overlaid_with(&files.clone().into())).map(|_| roots)
 }
 
-/// The name of a module from [`prepare`].
+/// The name of a module from [`prepare`], or of an overlay.
 pub fn module_hash(module: &[u8]) -> ModuleHash {
-    ModuleHash(format!("{:x}", Sha256::digest(module)))
+    ModuleHash::of(module)
 }
 
 /// The same for two modules that differ only in their files or edition, given the same `engine`'s fingerprint.
@@ -110,15 +121,21 @@ fn encode_files(level: FormatLevel, files: &Files) -> Vec<u8> {
     format::wrap::<stored::Files>(level, &files.store())
 }
 
-/// The level that a section is marked with, provided that this build knows it, and its files.
-pub(crate) fn decode_files(section: Option<&[u8]>) -> Result<(FormatLevel, Files), LoadError> {
-    match section.map(format::open::<v1::Files, stored::Files>) {
-        None => Ok((INTERFACE, Files::default())),
-        Some(Ok((level, files))) => Ok((level, Files::load(files).map_err(invalid)?)),
-        Some(Err(Unreadable::Unsupported(format))) => Err(format.into()),
-        Some(Err(Unreadable::Damaged)) => {
-            Err(invalid("the files in it are damaged; build it again"))
-        }
+/// The level that a section is marked with, provided that this build knows it, and its files. Those are not
+/// copied, so all processes that map one artifact share them.
+pub(crate) fn decode_files(section: Option<&Bytes>) -> Result<(FormatLevel, Files), LoadError> {
+    /// [`stored::Files`], borrowed.
+    type InPlace<'a> = BTreeMap<String, &'a [u8]>;
+    let Some(section) = section else { return Ok((INTERFACE, Files::default())) };
+    let (level, files) = format::open::<InPlace, InPlace>(section).map_err(unreadable)?;
+    let files = files.into_iter().map(|(path, content)| (path, section.slice_ref(content)));
+    Ok((level, Files::load(files.collect()).map_err(invalid)?))
+}
+
+pub(crate) fn unreadable(error: Unreadable) -> LoadError {
+    match error {
+        Unreadable::Unsupported(format) => format.into(),
+        Unreadable::Damaged => invalid("the files in it are damaged; build it again"),
     }
 }
 

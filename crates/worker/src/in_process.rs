@@ -48,7 +48,12 @@ impl Launcher for InProcess {
     }
 }
 
+#[async_trait]
 impl Template for Loaded {
+    async fn overlaid(&self, overlay: bytes::Bytes) -> io::Result<Arc<dyn Template>> {
+        Ok(Arc::new(Self(self.0.clone(), self.1.overlaid(&overlay).map_err(io::Error::other)?)))
+    }
+
     fn start(&self) -> io::Result<Box<dyn Connection>> {
         let Self(launcher, code) = self;
         let (commands, inbox) = mpsc::unbounded_channel();

@@ -13,6 +13,7 @@ use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
 use driftwood_protocol::copy::{self, Encoded, FORGOTTEN, Mark};
 use driftwood_protocol::naming::escape;
+use driftwood_protocol::overlay::Project;
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
 use driftwood_protocol::{Boot, FormatLevel, Offset, Position, ProgramId};
 use driftwood_tls::Connector;
@@ -305,9 +306,21 @@ impl Client {
 
     /// Returns once every live executor can run the app.
     pub async fn deploy(&self, upload: &Upload) -> Result<AppView, Refusal> {
-        let body = postcard::to_stdvec(upload).expect("an upload is plain data");
         // Any answer brings a stamp, without which the upload would be sent twice.
-        self.quotas().await?;
+        let apps = self.apps().await?;
+        let name = upload.manifest.parse::<crate::Manifest>().map(|it| it.name).ok();
+        let has_base = |it: &AppView| Some(&it.name) == name.as_ref() && it.module.base().is_some();
+        if let Some(project) = Project::of(&upload.wasm).filter(|_| apps.iter().any(has_base)) {
+            match self.upload(&Upload { wasm: project.abridged().into(), ..upload.clone() }).await {
+                Err(refusal) if refusal.kind == NotFound => {}
+                outcome => return outcome,
+            }
+        }
+        self.upload(upload).await
+    }
+
+    async fn upload(&self, upload: &Upload) -> Result<AppView, Refusal> {
+        let body = postcard::to_stdvec(upload).expect("an upload is plain data");
         parse(&self.call(Method::POST, "/v1/apps", body.into()).await?)
     }
 

@@ -1,11 +1,13 @@
 //! From an author's Wasm to an app whose machine code every executor has loaded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Extension;
 use bytes::Bytes;
 use driftwood_checkpoint::Error as StoreError;
 use driftwood_protocol::ModuleHash;
+use driftwood_protocol::edition::Edition;
+use driftwood_protocol::overlay::{Overlay, Project, ProjectFiles, Source};
 use serde::{Deserialize, Serialize};
 
 use super::Api;
@@ -26,6 +28,13 @@ pub trait Compiler: Send + Sync + 'static {
         files: BTreeMap<String, Bytes>,
     ) -> Result<(ModuleHash, Vec<u8>), String>;
 
+    /// Refuses files that cannot be laid over those of a prepared `base`. Returns the names in that one's root.
+    fn check_overlay(
+        &self,
+        base: Option<&Bytes>,
+        files: &ProjectFiles,
+    ) -> Result<BTreeSet<String>, String>;
+
     /// The machine code for a module. `earlier` is that of the app's last module, or empty, or
     /// corrupt, and may save the work.
     fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String>;
@@ -39,7 +48,7 @@ pub trait Compiler: Send + Sync + 'static {
 pub struct Upload {
     /// The text of `driftwood.toml`.
     pub manifest: String,
-    /// The file that its `module` names.
+    /// The file that its `module` names, which may be [abridged](Project::abridged).
     pub wasm: Bytes,
     /// What is in the directory that its `files` names, by relative path.
     pub files: BTreeMap<String, Bytes>,
@@ -68,30 +77,117 @@ pub(super) async fn deploy(
     Ok(Filtered(AppView { module, ..view }))
 }
 
-/// Puts the module and its machine code in the store. Both are written even if they are there, so that
-/// deploying again repairs a corrupt copy, and neither is left under an older key than the other.
+/// The cluster's edition, and the modules that it was seen to have in that.
+type Naming = (Edition, BTreeSet<ModuleHash>);
+
+/// A project's files become an overlay, and the rest its base. Any other Wasm becomes one module.
 async fn store_module(
     api: Api,
-    Manifest { name: app, memory_bytes, .. }: Manifest,
+    manifest: Manifest,
     wasm: Bytes,
-    files: BTreeMap<String, Bytes>,
+    files: ProjectFiles,
 ) -> Result<ModuleHash, Refusal> {
-    let admit = || api.compile_queue.admit(api.handle.grant(), &app);
-    let (compiler, admitted) = (api.compiler.clone(), admit().await);
-    let (edition, in_use) = api.handle.read(Cluster::edition).await?;
-    let (hash, module) = off_thread(move || {
-        compiler.check_memory(&wasm, memory_bytes)?;
+    let naming = api.handle.read(Cluster::edition).await?;
+    let (compiler, all, memory_bytes) = (api.compiler.clone(), wasm.clone(), manifest.memory_bytes);
+    let project = off_thread(move || {
+        compiler.check_memory(&all, memory_bytes)?;
+        let Some(project) = Project::of(&all) else { return Ok(None) };
+        let own = project.files().map_err(|error| format!("cannot read its files: {error}"))?;
+        let shared = project.abridged_source().is_none().then(|| all.slice_ref(project.shared));
+        Ok(Some((shared, project.source(), own)))
+    });
+    let Some((shared, source, mut own)) = project.await? else {
+        let (hash, module) = prepare(&api, &manifest.name, wasm, files, &naming).await?;
+        return store_with_code(&api, &manifest.name, hash, module, naming.0).await;
+    };
+    own.extend(files);
+    let (stored, name) = match shared {
+        None => overlay_on_current_base(&api, manifest, source, own, &naming).await?,
+        Some(shared) => {
+            let app = &manifest.name;
+            let (base, module) = prepare(&api, app, shared, BTreeMap::new(), &naming).await?;
+            let (roots, files) = check_overlay(&api, Some(module.clone()), own).await?;
+            let base = store_with_code(&api, app, base, module, naming.0).await?;
+            encode(&Overlay { base, source, roots, files }, &naming)
+        }
+    };
+    let _turn = api.compile_queue.lock(&name).await;
+    api.handle.command(Command::Reserve(name.clone(), naming.0)).await?;
+    api.stores.store.put(&name.key(), stored).await.map_err(unavailable)?;
+    Ok(name)
+}
+
+/// The client answers this refusal by sending all of the Wasm.
+async fn overlay_on_current_base(
+    api: &Api,
+    manifest: Manifest,
+    source: Source,
+    files: ProjectFiles,
+    naming: &Naming,
+) -> Result<(Bytes, ModuleHash), Refusal> {
+    let send_all = || RefusalKind::NotFound.because("this deploy needs the whole module");
+    let app = manifest.name.clone();
+    let current = api.handle.read(move |it| it.sound_app(&app)).await?;
+    let current = current.filter(|it| it.module.base().is_some()).ok_or_else(send_all)?;
+    let earlier = api.stores.store.get(&current.module.key()).await.ok();
+    let earlier = earlier.filter(|it| ModuleHash::of(it) == current.module);
+    let earlier = earlier.and_then(|it| Overlay::decode(&it).ok());
+    let earlier = earlier.filter(|it| it.source == source && it.has_room_for(&files));
+    let (earlier, (_, files)) =
+        (earlier.ok_or_else(send_all)?, check_overlay(api, None, files).await?);
+    let (stored, module) = encode(&Overlay { files, ..earlier }, naming);
+    // A deploy that changes nothing is there to repair the store's copies.
+    let is_a_change = App { manifest, module: module.clone() } != current;
+    is_a_change.then_some((stored, module)).ok_or_else(send_all)
+}
+
+async fn check_overlay(
+    api: &Api,
+    base: Option<Bytes>,
+    files: ProjectFiles,
+) -> Result<(BTreeSet<String>, ProjectFiles), Refusal> {
+    let compiler = api.compiler.clone();
+    off_thread(move || Ok((compiler.check_overlay(base.as_ref(), &files)?, files))).await
+}
+
+fn encode(overlay: &Overlay, (edition, in_use): &Naming) -> (Bytes, ModuleHash) {
+    let mut stored = overlay.encode();
+    edition.mark(&mut stored, |own| in_use.contains(&own.over(&overlay.base)));
+    let name = ModuleHash::of(&stored);
+    (stored.into(), name)
+}
+
+async fn prepare(
+    api: &Api,
+    app: &str,
+    wasm: Bytes,
+    files: ProjectFiles,
+    naming: &Naming,
+) -> Result<(ModuleHash, Bytes), Refusal> {
+    let (compiler, (edition, in_use)) = (api.compiler.clone(), naming.clone());
+    let _admitted = api.compile_queue.admit(api.handle.grant(), app).await;
+    off_thread(move || {
         let (hash, mut module) = compiler.prepare(&wasm, files)?;
-        Ok((edition.mark(&mut module, |it| in_use.contains(it)).unwrap_or(hash), module))
+        Ok((edition.mark(&mut module, |it| in_use.contains(it)).unwrap_or(hash), module.into()))
     })
-    .await?;
-    drop(admitted);
-    let module = Bytes::from(module);
-    let _turn = (api.compile_queue.lock(&hash).await, admit().await);
+    .await
+}
+
+/// Puts the module and its machine code in the store. Both are written even if they are there, so that
+/// deploying again repairs a corrupt copy, and neither is left under an older key than the other.
+async fn store_with_code(
+    api: &Api,
+    app: &str,
+    hash: ModuleHash,
+    module: Bytes,
+    edition: Edition,
+) -> Result<ModuleHash, Refusal> {
+    let _turn = (
+        api.compile_queue.lock(&hash).await,
+        api.compile_queue.admit(api.handle.grant(), app).await,
+    );
     api.handle.command(Command::Reserve(hash.clone(), edition)).await?;
 
-    let unavailable =
-        |error| RefusalKind::Unavailable.because(format!("cannot store the module: {error}"));
     let artifact_key = hash.artifact_key(&api.compiler.fingerprint());
     let stored = match api.stores.store.get(&artifact_key).await {
         Err(error @ StoreError::Unavailable(_)) => return Err(unavailable(error)),
@@ -100,7 +196,7 @@ async fn store_module(
     let store_artifact = async {
         let artifact = match stored {
             Err(_) => {
-                let earlier = current_artifact(&api, &app).await.unwrap_or_default();
+                let earlier = current_artifact(api, app).await.unwrap_or_default();
                 let (compiler, module) = (api.compiler.clone(), module.clone());
                 off_thread(move || compiler.compile(&module, &earlier)).await?.into()
             }
@@ -114,9 +210,15 @@ async fn store_module(
     artifact.and(module.map_err(unavailable)).map(|()| hash)
 }
 
+#[expect(clippy::needless_pass_by_value, reason = "it is given to `map_err`")]
+fn unavailable(error: StoreError) -> Refusal {
+    RefusalKind::Unavailable.because(format!("cannot store the module: {error}"))
+}
+
 async fn current_artifact(api: &Api, app: &str) -> Option<Bytes> {
     let app = api.handle.apps().await.ok()?.into_iter().find(|view| view.name == app)?;
-    api.stores.store.get(&app.module.artifact_key(&api.compiler.fingerprint())).await.ok()
+    let compiled = app.module.base().unwrap_or(app.module);
+    api.stores.store.get(&compiled.artifact_key(&api.compiler.fingerprint())).await.ok()
 }
 
 async fn off_thread<T: Send + 'static>(

@@ -35,7 +35,8 @@ pub(super) fn check_key(key: &str) -> Result<(), Refusal> {
     let ["modules" | "programs", owner, object] = parts[..] else {
         return Err(NotFound.because("that is not the key of a module or a layer"));
     };
-    [owner, object].into_iter().try_for_each(|part| crate::check_name("an object", part))
+    // An overlay's name is two hashes.
+    owner.splitn(2, '-').chain([object]).try_for_each(|part| crate::check_name("an object", part))
 }
 
 /// Clients try again only while something is unavailable.

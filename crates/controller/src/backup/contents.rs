@@ -133,10 +133,9 @@ impl SavedProgram {
             layers.chain(segments).map(|(key, bytes)| Wanted::Layer(key, bytes))
         });
         let needs_module = may_run || self.record.stopping;
-        let archived = self.record.archive.modules().into_iter().map(|it| Wanted::Module(it.key()));
-        inherited
-            .chain(archived)
-            .chain(needs_module.then(|| Wanted::Module(self.spec.module.key())))
+        let own = needs_module.then(|| self.spec.module.clone());
+        let modules = self.record.archive.modules().into_iter().chain(own);
+        inherited.chain(modules.flat_map(|it| it.with_base()).map(|it| Wanted::Module(it.key())))
     }
 }
 

@@ -19,7 +19,7 @@ pub struct Apps {
     deployed: BTreeMap<String, App>,
     /// How many current revisions and programs use each module. One has no user only while it is `kept`.
     modules: BTreeMap<ModuleHash, usize>,
-    /// How many revisions and archives name each module.
+    /// How many revisions, archives and overlays name each module.
     kept: BTreeMap<ModuleHash, usize>,
 }
 
@@ -70,7 +70,14 @@ impl Apps {
     /// Has the store keep it, whether or not anything runs it.
     pub fn keep_module(&mut self, module: &ModuleHash) {
         *self.kept.entry(module.clone()).or_default() += 1;
-        self.modules.entry(module.clone()).or_default();
+        self.users_of(module);
+    }
+
+    fn users_of(&mut self, module: &ModuleHash) -> &mut usize {
+        if !self.modules.contains_key(module) {
+            module.base().inspect(|base| self.keep_module(base));
+        }
+        self.modules.entry(module.clone()).or_default()
     }
 
     pub fn stop_keeping(&mut self, module: &ModuleHash) {
@@ -83,7 +90,9 @@ impl Apps {
 
     /// Returns whether that is its first.
     pub fn add_user(&mut self, module: &ModuleHash) -> bool {
-        *self.modules.entry(module.clone()).and_modify(|users| *users += 1).or_insert(1) == 1
+        let users = self.users_of(module);
+        *users += 1;
+        *users == 1
     }
 
     /// Returns whether that was its last.
@@ -98,7 +107,13 @@ impl Apps {
     fn forget_if_unneeded(&mut self, module: &ModuleHash) {
         if self.is_only_kept(module) && !self.kept.contains_key(module) {
             self.modules.remove(module);
+            module.base().inspect(|base| self.stop_keeping(base));
         }
+    }
+
+    /// Whether something would run it, or an overlay of it, without a rollback.
+    pub fn is_needed_to_run(&self, module: &ModuleHash) -> bool {
+        self.modules.iter().any(|(it, users)| *users > 0 && it.needs(module))
     }
 
     /// Whether nothing would run it but after a rollback.

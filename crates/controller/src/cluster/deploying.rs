@@ -29,7 +29,11 @@ impl Cluster {
     }
 
     pub(super) fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
-        if !self.may_use_module(&app.module) {
+        // A base that was not stored again is safe from the retiring of a key only while it is in use.
+        let is_kept = |base| {
+            self.apps.modules().contains_key(&base) || self.unused_modules.is_reserved(&base)
+        };
+        if !self.may_use_module(&app.module) || !app.module.base().is_none_or(is_kept) {
             return Err(Pending.because(COLLECTED_MEANWHILE));
         }
         self.unused_modules.handle_deployed(&app.module);
@@ -50,7 +54,7 @@ impl Cluster {
             let text = format!("was deployed as module {:.12}, in revision {number}", module.0);
             self.record_event(name.clone(), text);
         }
-        self.audit.reconsider(Subject::Module(module), self.now);
+        module.with_base().for_each(|it| self.audit.reconsider(Subject::Module(it), self.now));
         Ok(Goal::Deployed(name))
     }
 
@@ -83,6 +87,11 @@ impl Cluster {
                 self.record_event(name, text);
             }
         }
+    }
+
+    /// The app as it is deployed, unless the store is known to lack some of its module.
+    pub fn sound_app(&self, name: &str) -> Option<App> {
+        self.apps.deployed().get(name).filter(|it| !self.audit.lacks_module(&it.module)).cloned()
     }
 
     /// Oldest first.

@@ -85,9 +85,11 @@ impl Cluster {
         self.handle_findings_for_fork(findings);
         if let Subject::Module(module) = &findings.subject
             && self.apps.is_only_kept(module)
+            && !self.apps.is_needed_to_run(module)
             && self.audit.has_searched_in_vain(&findings.subject, &self.audit_facts())
         {
-            self.forget_revisions_of(module);
+            let useless = self.apps.modules().keys().filter(|it| it.needs(module)).cloned();
+            Vec::from_iter(useless).iter().for_each(|it| self.forget_revisions_of(it));
             self.audit.reconsider(findings.subject.clone(), self.now);
         }
     }

@@ -39,7 +39,11 @@ impl UnusedModules {
     }
 
     pub fn handle_deployed(&mut self, module: &ModuleHash) {
-        self.reserved.remove(module);
+        module.with_base().for_each(|it| _ = self.reserved.remove(&it));
+    }
+
+    pub fn is_reserved(&self, module: &ModuleHash) -> bool {
+        self.reserved.contains_key(module)
     }
 
     /// The record with this `key` has stopped naming it.
@@ -82,11 +86,12 @@ impl UnusedModules {
             keys.retain(|key| unsaved.contains(key));
             is_unused(module) || !keys.is_empty()
         });
-        let is_free = |module: &ModuleHash| !self.reserved.contains_key(module);
+        let is_free = |module: &ModuleHash| !self.reserved.keys().any(|it| it.needs(module));
         let saved = self.released.extract_if(.., |module, keys| keys.is_empty() && is_free(module));
-        self.found.extend(saved.map(|it| it.0));
+        self.found.extend(saved.flat_map(|it| it.0.with_base()).filter(is_unused));
         let found = self.found.extract_if(.., is_free);
-        self.condemned = found.filter(|it| !self.released.contains_key(it)).collect();
+        self.condemned =
+            found.filter(|module| !self.released.keys().any(|it| it.needs(module))).collect();
         if !self.condemned.is_empty() {
             settings.raise_edition(unsaved);
         }

@@ -31,7 +31,7 @@ use tokio::time::sleep;
 use crate::rig::{Rig, Running, until};
 
 #[derive(Default)]
-pub struct Counting(AtomicUsize);
+pub struct Counting(pub AtomicUsize);
 
 impl Compiler for Counting {
     fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String> {
@@ -45,6 +45,14 @@ impl Compiler for Counting {
     ) -> Result<(ModuleHash, Vec<u8>), String> {
         assert_ne!(wasm, b"poison");
         Ok((ModuleHash(String::from_utf8_lossy(wasm).into()), wasm.into()))
+    }
+
+    fn check_overlay(
+        &self,
+        _: Option<&Bytes>,
+        _: &BTreeMap<String, Bytes>,
+    ) -> Result<std::collections::BTreeSet<String>, String> {
+        Ok(["lib".into()].into())
     }
 
     fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String> {

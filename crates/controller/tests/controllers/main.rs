@@ -10,5 +10,6 @@ mod leadership;
 mod lost_records;
 mod membership;
 mod once;
+mod overlays;
 mod rig;
 mod teams;

@@ -1,6 +1,6 @@
 //! `driftwood node compiler`, which controllers and executors start for themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,6 +57,14 @@ impl api::Compiler for Compiler {
         let module = releasing_memory(|| self.confined.prepare(wasm, files))
             .map_err(|error| error.to_string())?;
         Ok((driftwood_runtime::module_hash(&module), module))
+    }
+
+    fn check_overlay(
+        &self,
+        base: Option<&Bytes>,
+        files: &BTreeMap<String, Bytes>,
+    ) -> Result<BTreeSet<String>, String> {
+        driftwood_runtime::check_overlay(base, files).map_err(|error| error.to_string())
     }
 
     fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String> {

@@ -149,7 +149,7 @@ impl Args {
                 keys,
                 network: security.network(),
                 launcher: Arc::new(Processes {
-                    command: Box::new(move || super::worker::command(&logging)),
+                    command: Arc::new(move || super::worker::command(&logging)),
                     dir: dir.join("modules"),
                     runtime: platform.io_runtime(),
                     room_bytes: platform.memory().room_bytes(),

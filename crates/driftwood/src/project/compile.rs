@@ -4,15 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use driftwood_runtime::{Files, attach_files};
+use driftwood_runtime::Files;
 
 use super::embedded::{GO_SDK, JS_SDK, JS_TOOLCHAIN};
 use super::tool::{GO, NODE, NPM, run};
-use super::{lock, sdk};
+use super::{Output, lock, sdk};
 use crate::report::Help;
-
-/// Where the SDKs' build scripts leave their result.
-const COMPONENT: &str = "component.wasm";
 
 /// Install scripts fetch or compile native code, which could not be used. The lock file is to work
 /// with any mirror of the registry.
@@ -45,7 +42,7 @@ fn cache_go_tool(sdk: &Path) -> anyhow::Result<()> {
     run(GO.command(sdk).args(["tool", "-n", "wasm-build"]))
 }
 
-pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<PathBuf> {
+pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<Output> {
     NODE.require()?;
     let sdk = sdk::unpack("js", JS_TOOLCHAIN, JS_SDK, |tools| {
         NPM.require()?;
@@ -57,11 +54,8 @@ pub fn typescript(dir: &Path, main: &str, work: &Path) -> anyhow::Result<PathBuf
     install_packages(dir, work).context("cannot install its dependencies")?;
     run(NODE.command(work).arg(sdk.join("build.js")).arg(dir.join(main)).arg(work))?;
 
-    let mut component = fs::read(work.join("snapshot.component.wasm"))?;
-    attach_files(&mut component, &Files::read(&work.join("root"))?);
-    let output = work.join(COMPONENT);
-    fs::write(&output, component)?;
-    Ok(output)
+    let project = Some(Files::read(&work.join("root"))?);
+    Ok(Output { wasm: work.join("snapshot.component.wasm"), project })
 }
 
 /// Runs `npm install`, which takes seconds even with nothing to do, unless neither what the project

@@ -12,11 +12,13 @@ mod tool;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use driftwood_controller::Manifest;
-use driftwood_runtime::detach_files;
+use driftwood_protocol::overlay::project_section;
+use driftwood_runtime::{Files, attached_files};
 
 pub use self::files::read_files;
 pub use self::sources::Sources;
@@ -119,8 +121,8 @@ pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
 /// Whether a module is JavaScript that cannot use so much. One that cannot be read is refused later.
 pub fn is_beyond_its_engine<W: AsRef<[u8]>>(memory_bytes: u64, wasm: impl FnOnce() -> W) -> bool {
     memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES
-        && detach_files(wasm().as_ref())
-            .is_ok_and(|(_, files)| BTreeMap::from(files).contains_key(SCRIPT))
+        && attached_files(wasm().as_ref())
+            .is_ok_and(|files| BTreeMap::from(files).contains_key(SCRIPT))
 }
 
 fn check_javascript_memory(path: &Path, manifest: &Manifest) -> anyhow::Result<()> {
@@ -143,23 +145,38 @@ pub fn build(dir: &Path) -> anyhow::Result<PathBuf> {
     let work = dir.join(WORK);
     let _one_build_at_a_time = lock(&work)?;
     write(&work.join(".gitignore"), "*\n")?;
-    let wasm = match language {
-        Language::Go => compile::go(&dir, &work),
+    let output = match language {
+        Language::Go => compile::go(&dir, &work).map(|wasm| Output { wasm, project: None }),
         Language::Python => python::compile(&dir, &work),
         Language::Typescript => compile::typescript(&dir, marker, &work),
     };
-    let wasm = wasm.with_context(|| format!("cannot build {}", dir.display()))?;
-    publish(&wasm, &module).with_context(|| format!("cannot write {}", module.display()))?;
+    let output = output.with_context(|| format!("cannot build {}", dir.display()))?;
+    publish(output, &module).with_context(|| format!("cannot write {}", module.display()))?;
     Ok(module)
 }
 
-/// Moves a file into place at once, so that a concurrent `deploy` never reads half of it.
-fn publish(from: &Path, to: &Path) -> std::io::Result<()> {
+/// What a language's tools have made.
+struct Output {
+    wasm: PathBuf,
+    /// An interpreter's scripts, which are kept apart from it so that an edit is quick to deploy.
+    project: Option<Files>,
+}
+
+/// Puts the module in place at once, so that a concurrent `deploy` never reads half of it.
+fn publish(Output { wasm, project }: Output, to: &Path) -> std::io::Result<()> {
     fs::create_dir_all(to.with_file_name(""))?;
     let beside = to.with_added_extension("partial");
-    fs::copy(from, &beside)?;
-    fs::rename(beside, to)?;
-    fs::remove_file(from)
+    fs::copy(&wasm, &beside)?;
+    match project {
+        Some(files) => {
+            File::options()
+                .append(true)
+                .open(&beside)?
+                .write_all(&project_section(&files.into()))?;
+        }
+        None => fs::remove_file(wasm)?,
+    }
+    fs::rename(beside, to)
 }
 
 /// The nearest thing to `text` that can name an app.
@@ -186,7 +203,7 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_runtime::{Files, attach_files};
+    use driftwood_runtime::attach_files;
 
     use super::*;
 

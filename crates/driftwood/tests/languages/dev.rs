@@ -78,8 +78,7 @@ fn edit_and_run(language: &str, main: &str, source: &str) -> Result<()> {
     );
     assert!(cluster.ps()?.is_empty());
 
-    // Only in Go did that edit have to be deployed.
-    let deployed = if language == "go" { "goodbye again" } else { "hello again" };
+    let deployed = "goodbye again";
     cluster.start("agent", "other", &[("WHO", "again".into())])?;
     wait::until(deployed, || Ok(cluster.cli(&["logs", "other"])?.contains(deployed)))
 }

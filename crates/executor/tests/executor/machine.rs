@@ -138,7 +138,12 @@ impl Launcher for Treacherous<InProcess> {
     }
 }
 
+#[async_trait]
 impl Template for Treacherous<Arc<dyn Template>> {
+    async fn overlaid(&self, overlay: bytes::Bytes) -> io::Result<Arc<dyn Template>> {
+        Ok(Arc::new(Self(self.0.overlaid(overlay).await?, self.1.clone())))
+    }
+
     fn start(&self) -> io::Result<Box<dyn Connection>> {
         if self.1.fails_to_start.swap(false, Ordering::Relaxed) {
             return Err(io::ErrorKind::ConnectionReset.into());

@@ -131,7 +131,7 @@ async fn a_zygote_that_is_stopped_as_it_starts_is_not_waited_for() {
     let (engine, dir) = (Engine::new(), tempfile::tempdir().unwrap());
     let wasm = wat::parse_str(include_str!("guest.wat")).unwrap();
     let code = engine.compile(&prepare(&wasm, &Files::default()).unwrap()).unwrap();
-    let command = Box::new(|| {
+    let command = std::sync::Arc::new(|| {
         let mut command = Command::new("sh");
         command.args(["-c", "kill -STOP $$"]);
         command

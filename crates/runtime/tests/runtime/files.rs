@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use driftwood_protocol::Spec;
 use driftwood_protocol::copy::{Change, FORGOTTEN, Found, MODE_COOKIE, Piece, Request, Work};
-use driftwood_runtime::{Fault, Program, edits_between};
+use driftwood_protocol::overlay::Overlay;
+use driftwood_runtime::{Fault, Program};
 
 use crate::rig::{DISRUPTIONS, spec};
 use crate::scripted::*;
@@ -34,10 +35,35 @@ fn the_bundle_can_be_read_but_not_changed_or_left() {
 }
 
 #[test]
+fn an_overlay_replaces_and_adds_files_but_only_over_its_own_base() {
+    let base = ScriptedGuest::new().code.clone();
+    let overlay = |base, path: &str| {
+        let files = [(path.into(), "new".into())].into();
+        Overlay { base, source: [0; 32], roots: [].into(), files }.encode()
+    };
+    for (path, motd) in [("etc/motd", "new"), ("app/main", "hello")] {
+        let code = base.overlaid(&overlay(base.module().clone(), path)).unwrap();
+        assert_eq!(code.module().base().as_ref(), Some(base.module()));
+        for disruption in DISRUPTIONS {
+            let mut guest = ScriptedGuest::running(&code, spec(), disruption);
+            for (path, text) in [(path, "new"), ("etc/motd", motd)] {
+                let fd = open(&mut guest, path, 0, READ).unwrap();
+                assert_eq!(guest.read(fd).unwrap(), text);
+            }
+        }
+    }
+    assert!(base.overlaid(&overlay(base.module().clone(), "etc/motd/below")).is_err());
+    assert!(base.overlaid(&overlay(Default::default(), "app/main")).is_err());
+}
+
+#[test]
 fn an_edit_is_seen_by_its_program_alone_and_must_fit_the_module() {
-    let mut edited = files();
-    edited.insert("etc/motd", "hello again");
-    let edits = edits_between(&files(), &edited).unwrap();
+    let edit =
+        zstd::bulk::Compressor::with_dictionary(9, b"hello").unwrap().compress(b"hello again");
+    let edits = std::collections::BTreeMap::from([(
+        "etc/motd".to_owned(),
+        bytes::Bytes::from(edit.unwrap()),
+    )]);
     let read = |spec, disruption| {
         let mut guest = ScriptedGuest::with(spec, disruption);
         let fd = open(&mut guest, "etc/motd", 0, READ).unwrap();
@@ -48,8 +74,6 @@ fn an_edit_is_seen_by_its_program_alone_and_must_fit_the_module() {
         assert_eq!(read(spec(), disruption), "hello");
     }
 
-    edited.insert("etc/new", "");
-    assert_eq!(edits_between(&files(), &edited), None);
     for (path, edit) in [("etc/new", edits["etc/motd"].clone()), ("etc/motd", "nonsense".into())] {
         let spec = Spec { edits: [(path.into(), edit)].into(), ..spec() };
         let started = Program::new(&ScriptedGuest::new().code, &spec);

@@ -69,7 +69,12 @@ impl Launcher for Harmable<InProcess> {
     }
 }
 
+#[async_trait]
 impl Template for Harmable<Arc<dyn Template>> {
+    async fn overlaid(&self, overlay: bytes::Bytes) -> io::Result<Arc<dyn Template>> {
+        Ok(Arc::new(Self(self.0.overlaid(overlay).await?, self.1.clone())))
+    }
+
     fn start(&self) -> io::Result<Box<dyn Connection>> {
         let (fate, mut all) = (Arc::<Mutex<Fate>>::default(), self.1.0.lock());
         all.retain(|fate| fate.strong_count() > 0);

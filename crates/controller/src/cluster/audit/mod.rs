@@ -127,7 +127,7 @@ impl Audit {
     }
 
     pub fn lacks_module(&self, module: &ModuleHash) -> bool {
-        self.damaged.contains(&Subject::Module(module.clone()))
+        module.with_base().any(|it| self.damaged.contains(&Subject::Module(it)))
     }
 }
 

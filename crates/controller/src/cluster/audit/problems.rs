@@ -116,11 +116,11 @@ impl Audit {
 /// The apps that are deployed as one of `modules`, or else that of a program which runs it.
 fn apps_of<'a>(modules: &BTreeSet<&ModuleHash>, facts: &Facts<'a>) -> BTreeSet<&'a String> {
     let apps_of = |module: &ModuleHash| {
-        let deployed = facts.apps.deployed().iter().filter(|(_, app)| app.module == *module);
+        let deployed = facts.apps.deployed().iter().filter(|(_, app)| app.module.needs(module));
         let mut apps = Vec::from_iter(deployed.map(|(name, _)| name));
         if apps.is_empty() {
             let mut specs = facts.fleet.programs().values().map(|it| &it.spec);
-            apps.extend(specs.find(|it| it.module == *module).map(|it| &it.app));
+            apps.extend(specs.find(|it| it.module.needs(module)).map(|it| &it.app));
         }
         if apps.is_empty() {
             apps.extend(facts.apps.modules().get_key_value(module).map(|(hash, _)| &hash.0));

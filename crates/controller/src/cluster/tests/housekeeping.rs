@@ -366,6 +366,34 @@ fn a_deploy_that_is_under_way_keeps_only_its_own_module() {
 }
 
 #[test]
+fn a_base_is_kept_for_as_long_as_an_overlay_of_it_is_in_use_or_being_deployed() {
+    let mut world = World::new(1, 1);
+    let reserve = |world: &mut World, name: &str| {
+        let edition = world.cluster.edition().0;
+        world.command(Command::Reserve(ModuleHash(name.into()), edition)).unwrap();
+    };
+    reserve(&mut world, "base");
+    world.deploy("a-base");
+    world.deploy("b-base");
+    world.find_modules(&["base", "a-base", "b-base"]);
+    world.pass(secs(1000));
+    assert_eq!(world.deleted_modules(), [""; 0]);
+    world.elect();
+    world.find_modules(&["base", "a-base", "b-base"]);
+    world.pass(secs(100));
+    assert_eq!(world.deleted_modules(), [""; 0]);
+
+    reserve(&mut world, "c-base");
+    world.command(Command::RemoveApp("chat".into())).unwrap();
+    world.pass(secs(100));
+    assert_eq!(world.deleted_modules(), ["a-base", "b-base", "one"]);
+    // A key that the base is under may have been retired meanwhile.
+    assert!(world.command(deployment("c-base")).is_err());
+    world.pass(secs(900));
+    assert!(world.deleted_modules().contains(&"base"));
+}
+
+#[test]
 fn an_apps_metrics_go_with_it() {
     let mut world = World::new(1, 1);
     let Command::Deploy(mut app) = deployment("one") else { unreachable!() };

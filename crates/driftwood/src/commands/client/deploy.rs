@@ -1,15 +1,12 @@
 //! `driftwood deploy`.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use bytes::Bytes;
 use driftwood_controller::Manifest;
 use driftwood_controller::api::{Client, Upload};
 use driftwood_controller::view::AppView;
-use driftwood_runtime::{Files, detach_files, edits_between};
 
 use crate::commands::print::{Format, spinner};
 use crate::project;
@@ -42,17 +39,5 @@ impl Built {
         let _progress = spinner(format!("compiling {} and loading it everywhere", self.name));
         let app = client.deploy(&self.upload).await;
         app.with_context(|| format!("cannot deploy {}", self.module.display()))
-    }
-
-    /// The edits that turn `earlier` into this, if only the contents of files differ.
-    pub fn edits_since(&self, earlier: &Self) -> Option<BTreeMap<String, Bytes>> {
-        let ((code, files), (earlier_code, earlier_files)) = (self.parts()?, earlier.parts()?);
-        let is_same = self.upload.manifest == earlier.upload.manifest && code == earlier_code;
-        is_same.then(|| edits_between(&earlier_files, &files))?
-    }
-
-    fn parts(&self) -> Option<(&[u8], Files)> {
-        let (code, attached) = detach_files(&self.upload.wasm).ok()?;
-        Some((code, attached.overlaid_with(&self.upload.files.clone().into())))
     }
 }

@@ -1,14 +1,12 @@
 //! `driftwood dev`.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use bytes::Bytes;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, AppView, RefusalKind};
+use driftwood_controller::view::{self, RefusalKind};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::deploy::Built;
@@ -20,14 +18,10 @@ use crate::report::{failure, render};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// As JSON that is up to half of what a program may be started with.
-const EDIT_BYTES_MAX: usize = 16 << 10;
-
 /// Build, deploy and start a project whenever its files change, and follow the program's logs
 ///
 /// Each restart deletes the program, with its state, and so does Ctrl-C. If a build fails, the
-/// program that is running stays. A small change to a script is given to that program alone, and
-/// is not deployed.
+/// program that is running stays.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The directory that holds driftwood.toml
@@ -67,8 +61,8 @@ impl Args {
     }
 
     async fn watch(&self, client: &Client, name: &str) -> Infallible {
-        let (mut sources, mut base) = (Sources::new(&self.dir), None);
-        let mut deployment = self.deploy_once_it_builds(client, &mut sources, &mut base).await;
+        let mut sources = Sources::new(&self.dir);
+        let mut deployment = self.deploy_once_it_builds(client, &mut sources).await;
         loop {
             let running = async {
                 if let Err(error) = self.restart_and_follow(client, name, deployment).await {
@@ -79,7 +73,7 @@ impl Args {
             };
             let next = async {
                 wait_for_change(&mut sources).await;
-                self.deploy_once_it_builds(client, &mut sources, &mut base).await
+                self.deploy_once_it_builds(client, &mut sources).await
             };
             deployment = tokio::select! {
                 never = running => match never {},
@@ -89,14 +83,9 @@ impl Args {
     }
 
     /// Shows each failure, and tries again after the next change.
-    async fn deploy_once_it_builds(
-        &self,
-        client: &Client,
-        sources: &mut Sources,
-        base: &mut Option<Base>,
-    ) -> Deployment {
+    async fn deploy_once_it_builds(&self, client: &Client, sources: &mut Sources) -> Deployment {
         loop {
-            match self.build_and_deploy(client, sources, base).await {
+            match self.build_and_deploy(client, sources).await {
                 Ok(deployment) => return deployment,
                 Err(error) => eprintln!("{}\nwaiting for a change", render(&error)),
             }
@@ -108,7 +97,6 @@ impl Args {
         &self,
         client: &Client,
         sources: &mut Sources,
-        base: &mut Option<Base>,
     ) -> anyhow::Result<Deployment> {
         let began = Instant::now();
         build(&self.dir).await?;
@@ -117,27 +105,21 @@ impl Args {
             build(&self.dir).await?;
         }
         let build_time = began.elapsed();
-        let (app, edits) = edit_or_deploy(client, Built::read(&self.dir)?, base).await?;
-        Ok(Deployment {
-            app,
-            edits,
-            build_time,
-            deploy_time: began.elapsed().saturating_sub(build_time),
-        })
+        let app = Built::read(&self.dir)?.deploy(client).await?.name;
+        Ok(Deployment { app, build_time, deploy_time: began.elapsed().saturating_sub(build_time) })
     }
 
     async fn restart_and_follow(
         &self,
         client: &Client,
         name: &str,
-        Deployment { app, edits, build_time, deploy_time }: Deployment,
+        Deployment { app, build_time, deploy_time }: Deployment,
     ) -> anyhow::Result<()> {
         let began = Instant::now();
         delete(client, name).await?;
         let env = self.env.iter().cloned().collect();
-        let program = client
-            .start(view::Start { app, name: name.into(), env, edits, ..Default::default() })
-            .await?;
+        let program =
+            client.start(view::Start { app, name: name.into(), env, ..Default::default() }).await?;
         let [build, deploy, start] =
             [build_time, deploy_time, began.elapsed()].map(|it| it.as_secs_f64());
         eprintln!("built in {build:.1} s, deployed in {deploy:.1} s, started in {start:.1} s");
@@ -156,35 +138,10 @@ async fn find(client: &Client, name: &str) -> anyhow::Result<Option<view::Progra
     }
 }
 
-/// What was last deployed.
-struct Base {
-    built: Built,
-    app: AppView,
-}
-
 struct Deployment {
     app: String,
-    edits: BTreeMap<String, Bytes>,
     build_time: Duration,
     deploy_time: Duration,
-}
-
-/// Returns the app and the edits with which a program runs `built`.
-async fn edit_or_deploy(
-    client: &Client,
-    built: Built,
-    base: &mut Option<Base>,
-) -> anyhow::Result<(String, BTreeMap<String, Bytes>)> {
-    if let Some(Base { built: earlier, app }) = base
-        && let Some(edits) = built.edits_since(earlier)
-        && edits.iter().map(|(path, edit)| path.len() + edit.len()).sum::<usize>() <= EDIT_BYTES_MAX
-        // Somebody else may have deployed the app since.
-        && client.apps().await?.iter().any(|it| (&it.module, &it.name) == (&app.module, &app.name))
-    {
-        return Ok((app.name.clone(), edits));
-    }
-    let app = built.deploy(client).await?;
-    Ok((base.insert(Base { built, app }).app.name.clone(), BTreeMap::new()))
 }
 
 /// Returns once the files have changed and then stayed the same for a moment, since an editor may

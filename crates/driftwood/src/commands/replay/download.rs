@@ -33,13 +33,11 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let client = &cluster.endpoints()?.client();
     let progress = spinner("fetching and compiling the module".to_owned());
     let inspection = client.inspect(name).await?;
-    let module = client.object(&inspection.module.key()).await?;
-    anyhow::ensure!(
-        driftwood_runtime::module_hash(&module) == inspection.module,
-        "the store's copy of module {} is corrupt; deploy it again",
-        inspection.module
-    );
-    let code = compile::code(&solo::engine(), &module)?;
+    let code = match inspection.module.base() {
+        Some(base) => compile::code(&solo::engine(), &module(client, &base).await?)?
+            .overlaid(&module(client, &inspection.module).await?)?,
+        None => compile::code(&solo::engine(), &module(client, &inspection.module).await?)?,
+    };
 
     // Asked for only now, because a live program's old checkpoints are deleted within seconds.
     progress.set_message("fetching the checkpoint and the journal");
@@ -48,6 +46,15 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let lineage = lineage.context("it has no checkpoint before its latest")?;
     let (program, tail) = fetch(client, &code, &spec, &lineage).await?;
     Ok(Past { program, tail, has_failed: inspection.program.state == ProgramState::Failed })
+}
+
+async fn module(client: &Client, hash: &driftwood_protocol::ModuleHash) -> anyhow::Result<Bytes> {
+    let module = client.object(&hash.key()).await?;
+    anyhow::ensure!(
+        driftwood_runtime::module_hash(&module) == *hash,
+        "the store's copy of module {hash} is corrupt; deploy it again",
+    );
+    Ok(module)
 }
 
 async fn fetch(

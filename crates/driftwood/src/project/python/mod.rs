@@ -4,10 +4,10 @@
 //! install.py   dependencies, resolved for WebAssembly     skipped if they have not changed
 //! extension    each compiled module, made fit to link     skipped once done
 //! build.py     the interpreter, with libraries loaded     skipped if no import has changed
-//! c_library    its local time and its files, corrected
+//! c_library    its local time and its files, corrected    these four are skipped if build.py was
 //! interpreter  its checks of recursion, made to work
 //! arity        its calls of extensions, made to fit
-//! here         the files that the program may read
+//! here         the libraries' files
 //! ```
 
 mod arity;
@@ -30,8 +30,8 @@ use driftwood_runtime::{Files, attach_files};
 
 use self::extension::Origin;
 use super::embedded::{PYTHON_SDK, PYTHON_TOOLCHAIN};
-use super::sdk;
 use super::tool::{PYTHON, run, run_with_notes};
+use super::{Output, sdk};
 
 /// componentize-py links every file on the search path whose name ends like this.
 const LINKED: &str = ".cpython-314-wasm32-wasi.so";
@@ -39,7 +39,7 @@ const LINKED: &str = ".cpython-314-wasm32-wasi.so";
 /// What `install.py` calls an extension that it has compiled.
 const FROM_SOURCE: &str = ".wasm32-wasip1.so";
 
-pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
+pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<Output> {
     PYTHON.require()?;
     let sdk = sdk::unpack("python", PYTHON_TOOLCHAIN, PYTHON_SDK, |tools| {
         let install = "-m pip install --quiet --upgrade --target=packages -r toolchain.txt";
@@ -56,12 +56,28 @@ pub fn compile(dir: &Path, work: &Path) -> anyhow::Result<PathBuf> {
     }
     script("build.py")?;
 
-    let component = c_library::correct(&fs::read(work.join("interpreter.wasm"))?)?;
+    let mut project = Files::default();
+    project.insert_tree("app", &work.join("root/app"))?;
+    Ok(Output { wasm: finish_interpreter(work)?, project: Some(project) })
+}
+
+/// Returns the path of the component, which has every file but the project's.
+fn finish_interpreter(work: &Path) -> anyhow::Result<PathBuf> {
+    let (saved, output) = (work.join("interpreter.wasm"), work.join("component.wasm"));
+    let changed_at = |path: &Path| fs::metadata(path)?.modified();
+    // The corrections are part of this binary.
+    let made_from = format!("{:?}", (changed_at(&saved)?, changed_at(&std::env::current_exe()?)?));
+    let stamp = work.join("finished");
+    if output.exists() && fs::read_to_string(&stamp).is_ok_and(|it| it == made_from) {
+        return Ok(output);
+    }
+    fs::write(&stamp, "")?;
+    let component = c_library::correct(&fs::read(saved)?)?;
     let component = interpreter::correct(&component)?;
     let mut component = arity::adapt_calls(&component)?;
-    attach_files(&mut component, &read_files(&work.join("root"))?);
-    let output = work.join("component.wasm");
+    attach_files(&mut component, &read_libraries(&work.join("root"))?);
     fs::write(&output, component)?;
+    fs::write(stamp, made_from)?;
     Ok(output)
 }
 
@@ -119,8 +135,11 @@ fn shared_libraries(dir: &Path) -> std::io::Result<Vec<PathBuf>> {
 }
 
 /// Extensions are linked already. An import has only to find a file of the right name.
-fn read_files(root: &Path) -> anyhow::Result<Files> {
-    let mut files = Files::read(root)?;
+fn read_libraries(root: &Path) -> anyhow::Result<Files> {
+    let mut files = Files::default();
+    for name in ["0", "1", "python"] {
+        files.insert_tree(name, &root.join(name))?;
+    }
     for path in shared_libraries(&root.join("0"))? {
         files.insert(path.strip_prefix(root)?.to_string_lossy(), Vec::new());
     }

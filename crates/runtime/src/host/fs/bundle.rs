@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::node::{Content, Inode, Node};
+use super::node::{Content, Contents, Inode, Node};
 use crate::format::{convert, stored};
 
 /// Files to embed in a module, by their path from the guest's root, such as `lib/data.json`.
@@ -104,17 +104,17 @@ impl Bundle {
             Some(directory.entries.get(name)?.inode)
         })?;
         let Content::File(old) = &self.node(inode)?.content else { return None };
-        let new = Content::File(edit(old)?[..].into());
+        let new = Content::File(Contents::Shared(edit(old)?.into()));
         self.nodes.insert(inode, Node::new(new, 0));
         Some(())
     }
 
-    fn add(&mut self, path: &str, content: &[u8]) -> Option<Inode> {
+    fn add(&mut self, path: &str, content: &Bytes) -> Option<Inode> {
         let mut names = path.split('/');
         let file = names.next_back()?;
         let dir = names
             .try_fold(Inode::ROOT, |dir, name| self.child(dir, name, Content::directory_in(dir)))?;
-        self.child(dir, file, Content::File(content.into()))
+        self.child(dir, file, Content::File(Contents::Shared(content.clone())))
     }
 
     /// Finds or makes `name` in `dir`. The guest's own `/tmp` would hide anything put there.

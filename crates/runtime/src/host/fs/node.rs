@@ -1,11 +1,12 @@
 //! Files, directories and symbolic links.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 
 use super::Error;
-use crate::format::{convert, stored};
+use crate::format::{Convert, Malformed, convert, stored};
 
 /// Names a node for life, and is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,10 +84,37 @@ pub(super) struct Node {
 }
 
 pub(super) enum Content {
-    File(BytesMut),
+    File(Contents),
     Directory(Directory),
     Symlink(String),
     Null,
+}
+
+pub(super) enum Contents {
+    Own(BytesMut),
+    /// A part of the module.
+    Shared(Bytes),
+}
+
+impl Deref for Contents {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Own(bytes) => bytes,
+            Self::Shared(bytes) => bytes,
+        }
+    }
+}
+
+impl Convert<Bytes> for Contents {
+    fn store(&self) -> Bytes {
+        Bytes::copy_from_slice(self)
+    }
+
+    fn load(stored: Bytes) -> Result<Self, Malformed> {
+        Ok(Self::Own(stored.into()))
+    }
 }
 
 pub(super) struct Directory {

@@ -7,7 +7,7 @@ mod tree;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::node::{Content, Directory, Node};
+use super::node::{Content, Contents, Directory, Node};
 use super::{Bundle, ENTRY_BYTES, Error, Inode};
 use crate::format::{Malformed, convert, require, stored};
 
@@ -40,7 +40,9 @@ impl FileSystem {
 
     fn resize(&mut self, inode: Inode, len: usize, now: u64) -> Result<&mut [u8], Error> {
         let node = self.tmp.get_mut(&inode).ok_or(Error::ReadOnly)?;
-        let Content::File(bytes) = &mut node.content else { return Err(Error::IsDirectory) };
+        let Content::File(Contents::Own(bytes)) = &mut node.content else {
+            return Err(Error::IsDirectory);
+        };
         let others = self.used_bytes - bytes.len();
         if len > TMP_BYTES - others {
             return Err(Error::NoSpace);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Bundle, Content, Directory, ENTRY_BYTES, Error, FileSystem, Inode, Node};
+use super::{Bundle, Content, Contents, Directory, ENTRY_BYTES, Error, FileSystem, Inode, Node};
 use crate::format::Malformed;
 use crate::host::fs::{Kind, Listed, Listing, Metadata, NameError, Open, Operations};
 
@@ -113,7 +113,7 @@ impl Operations for FileSystem {
             Some(_) if must_be_new => return Err(Error::Exists),
             Some(inode) => inode,
             None if !how.create || how.directory => return Err(Error::NotFound),
-            None => self.create(&place, Content::File([][..].into()), now)?,
+            None => self.create(&place, Content::File(Contents::Own([][..].into())), now)?,
         };
         match self.node(inode)?.kind() {
             Kind::Symlink => return Err(Error::Loop),
