@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+import hops
 import machine
 import sampler
 import watch
@@ -79,13 +80,18 @@ def start(kit, args):
         Process(args.logs, name).start(command, kit.environment(host))
 
 
+def set_pace(logs: Path, factor: float) -> None:
+    (logs / "pace").write_text(str(factor))
+    watch.note(logs, "pace", factor)
+
+
 def load(kit, args):
     """If it is run again, it only waits."""
     host, lab = kit.host(args.host), Process(args.logs, "lab")
     if not lab.pid():
         lab.log.write_text("")
         output = args.logs / f"lab{kit.having('lab').index(host.name)}.json"
-        (args.logs / "pace").write_text(str(args.pace))
+        set_pace(args.logs, float(args.pace))
         watch.note(args.logs, "loading", output.stem)
         lab.start(kit.lab_command(host, args.logs) + args.extra, kit.environment(host), output)
     while LAB_IS_READY not in lab.log.read_text():
@@ -115,8 +121,7 @@ def main():
         case "load":
             load(Kit(), args)
         case "pace":
-            (args.logs / "pace").write_text(str(args.factor))
-            watch.note(args.logs, "pace", args.factor)
+            set_pace(args.logs, args.factor)
         case "finish":
             Process(args.logs, "lab").end(signal.SIGUSR1)
         case "drop-cache":
@@ -128,6 +133,7 @@ def main():
         case "watch":
             watch.watch(Kit(), args.logs)
         case "record":
+            hops.record(Kit(), args.host, args.logs)
             sampler.record(args.host, args.logs, args.disks)
 
 

@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import urllib.request
 from dataclasses import dataclass, field
+from functools import cached_property
 from http.client import HTTPException
 from pathlib import Path
 
@@ -15,6 +16,7 @@ NODE_ROLES = ["metadata", "journal", "store", "controller", "anchor", "executor"
 ROLES = [*NODE_ROLES, "lab", "watch"]
 REPEATABLE_ROLES = ["journal", "store", "anchor", "executor"]
 LAB_RUNS_FOR_S = 86_400
+ANCHOR_METRICS_PORT = 9500
 SCRIPTS = Path(__file__).resolve().parent
 
 
@@ -127,8 +129,9 @@ class Kit:
             "DRIFTWOOD_TOKEN": (self.path / "token").read_text(),
         }
 
-    def api(self):
-        return self.addresses("controller", 7000, "https://")
+    def api(self, first=0):
+        urls = self.addresses("controller", 7000, "https://").split(",")
+        return ",".join(urls[first % len(urls) :] + urls[: first % len(urls)])
 
     def cli(self, *arguments, limit_s=None):
         """Runs `driftwood`, and returns how that went."""
@@ -143,18 +146,25 @@ class Kit:
         except (subprocess.TimeoutExpired, ValueError):
             return None
 
-    def owners(self, limit_s: int = 30) -> dict[str, str]:
-        """Each program's executor, or nothing if there is no answer just now. `ps` would list every anchor's URL too."""
+    @cached_property
+    def opener(self) -> urllib.request.OpenerDirector:
         context = ssl.create_default_context(cafile=self.path / "pki/ca.pem")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
         opener.addheaders = [("Authorization", f"Bearer {(self.path / 'token').read_text()}")]
-        for api in self.api().split(","):
-            try:
-                with opener.open(f"{api}/v1/programs?urls=false", timeout=limit_s) as answer:
-                    return {program["name"]: program["executor"] for program in json.load(answer)}
-            except (OSError, ValueError, HTTPException):
-                continue
-        return {}
+        return opener
+
+    def get(self, url: str, limit_s: int = 30) -> str:
+        """What a node answers, or nothing if it does not just now."""
+        try:
+            with self.opener.open(url, timeout=limit_s) as answer:
+                return answer.read().decode()
+        except (OSError, HTTPException):
+            return ""
+
+    def owners(self) -> dict[str, str]:
+        """Each program's executor, if there is an answer. `ps` would list every anchor's URL too."""
+        answers = (self.get(f"{api}/v1/programs?urls=false") for api in self.api().split(","))
+        return {program["name"]: program["executor"] for program in json.loads(next(filter(None, answers), "[]"))}
 
     def node_command(self, host, role, index, directory):
         at = host.interface()
@@ -165,7 +175,8 @@ class Kit:
             "controller": ["--listen", f"{at}:7000", "--control-listen", f"{at}:7001"]
             + ["--secrets-key-file", self.path / "secrets.key"],
             # Users are on the anchor's own machine, and come without TLS. Its other ports keep theirs.
-            "anchor": ["--listen", f"{at}:{8000 + 2 * index}", "--link-listen", f"{at}:{8001 + 2 * index}", "--insecure"],
+            "anchor": ["--listen", f"{at}:{8000 + 2 * index}", "--link-listen", f"{at}:{8001 + 2 * index}", "--insecure"]
+            + ["--metrics-listen", f"{at}:{ANCHOR_METRICS_PORT + index}"],
             "executor": ["--listen", f"{at}:{7400 + index}", *host.executor_flags],
         }[role]
         identity = ["--name", host.nodes(role)[index], "--rack", host.rack, "--advertise", host.name]
@@ -179,7 +190,7 @@ class Kit:
         sharing, folder = [it for it in labs if workload_of(it) == name], self.path / "guests" / name
         index, workload = labs.index(host.name), json.loads((folder / "workload.json").read_text())
         flags = {
-            "--api": self.api(),
+            "--api": self.api(first=index),
             "--app": f"lab{index}",
             "--programs": len(range(sharing.index(host.name), workload["programs"], len(sharing))),
             "--seed": workload["seed"] + index,

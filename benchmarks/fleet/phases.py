@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any
 
+import delays
 import stacks
 from sampler import COLUMNS, CPU
 from watch import VITALS
@@ -35,7 +36,7 @@ class Phase:
 
 
 def first_phases(run: Any) -> Iterator[Phase]:
-    host_of = {f"lab{index}": host for index, host in enumerate(run.kit.having("lab"))}
+    host_of = run.lab_hosts
     loading = min((at for at, _ in run.noted("loading")), default=run.began)
     yield Phase("starts, by lab", loading, {host_of[app]: it["began_unix_s"] for app, it in run.labs.items()})
     stored = {
@@ -43,6 +44,7 @@ def first_phases(run: Any) -> Iterator[Phase]:
         for app, it in run.labs.items()
     }
     yield Phase("first checkpoints, by lab", loading, stored)
+    yield Phase("first standbys, by program", loading, standbys_ready(run, run.began - FAULT_S, run.ended))
 
 
 def fault_phases(run: Any, fault: Any, next_at: float) -> Iterator[Phase]:
@@ -56,51 +58,32 @@ def fault_phases(run: Any, fault: Any, next_at: float) -> Iterator[Phase]:
 
 
 def standbys_ready(run: Any, start: float, end: float) -> dict[str, float]:
-    """`status` only counts the programs that wait for one. So the n-th is ready once the count stays under n."""
+    """`status` only counts the programs that wait for one. So the n-th is ready once the count has fallen under n."""
     counts = []
     for at, problems in run.noted("problems"):
         if start < at < end:
-            found = [re.match(r"(\d+) programs? \w+( \w+)? for a standby", it) for it in problems]
+            found = [re.match(r"(\d+) programs? \w+ for a standby", it) for it in problems]
             counts.append((at, sum(int(it[1]) for it in found if it)))
-    ready: dict[str, float] = {}
-    later = math.inf
-    for at, count in reversed(counts):
-        ready |= {f"#{number}": later for number in range(len(ready), count)}
-        later = at
+    peak_at, waiting = max((it for it in counts if it[0] < start + FAULT_S), key=lambda it: it[1], default=(end, 0))
+    ready = {f"#{number}": math.inf for number in range(waiting)}
+    for at, count in counts:
+        if at > peak_at and count < waiting:
+            ready |= {f"#{number}": at for number in range(count, waiting)}
+            waiting = count
     return ready
 
 
 def calm_phases(run: Any, faults: list[Any]) -> Iterator[Phase]:
     """A stretch for each pace, before and after each fault."""
-    paces = {0.0: "the first pace"}
+    paces = {0.0: "pace 1.0"}
     for at, factor in run.noted("pace"):
         if f"pace {factor}" != paces[max(paces)]:
             paces[at] = f"pace {factor}"
-    breaks = [(run.began, 0), *((at, PACE_SETTLES_S) for at in paces if at), *((it.at - 1, FAULT_S) for it in faults)]
+    breaks = [(run.began, 0), *((at, PACE_SETTLES_S) for at in paces if at > run.began), *((it.at - 1, FAULT_S) for it in faults)]
     for (start, rest_s), (end, _) in pairwise([*sorted(breaks), (run.ended, 0)]):
         if min(end, run.ended) - start - rest_s >= 5:
             pace = paces[max(at for at in paces if at <= start)]
             yield Phase(f"calm at {pace}", start + rest_s, {}, min(end, run.ended))
-
-
-def describe_events(run: Any, start: float, end: float) -> str:
-    counts: Counter[int] = Counter()
-    rate = 0.0
-    for lab in run.labs.values():
-        seconds = [it for it in lab["timeline"] if start - 1 < lab["began_unix_s"] + it["at_s"] < end]
-        rate += sum(it["events"] for it in seconds) / max(1, len(seconds))
-        for second in seconds:
-            counts.update({int(key): count for key, count in second["counts"].items()})
-
-    def at(share: float) -> float:
-        left = share * counts.total()
-        for key in sorted(counts):
-            if left <= counts[key]:
-                return 2 ** ((key + left / counts[key]) / 8) / 1000
-            left -= counts[key]
-        return math.nan
-
-    return f"{rate:,.0f} events/s; ms: p50 {at(0.5):.1f}, p99 {at(0.99):.1f}, p99.9 {at(0.999):.0f}"
 
 
 def describe_vitals(run: Any, start: float, end: float) -> Iterator[str]:
@@ -122,6 +105,8 @@ def describe_vitals(run: Any, start: float, end: float) -> Iterator[str]:
                 columns[f"{key} MB/s"].append(rate[f"{key}_bytes"] / 1e6)
     cells = (f"{name} {statistics.median(it):.4g} ({max(it):.4g})" for name, it in columns.items())
     yield f"  the median executor (and the highest): {'; '.join(cells)}"
+    events = [it for _, it in run.noted("event") if start <= it["at_ms"] / 1000 <= end]
+    yield f"  {sum(': moved ' in it['text'] for it in events)} moves"
 
 
 def totals(lines: Iterable[Any], start: float, end: float) -> Counter[str]:
@@ -210,7 +195,7 @@ def describe_phase(run: Any, phase: Phase) -> Iterator[str]:
         yield from describe_last(run, phase)
     else:
         yield f"{head}, for {end - start:.0f} s"
-    yield f"  {describe_events(run, start, end)}"
+    yield from delays.describe(run, start, end)
     yield from describe_vitals(run, start, end)
     yield from describe_machines(run, start, end)
 

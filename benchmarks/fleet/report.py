@@ -45,6 +45,8 @@ class Run:
         if not self.labs:
             raise SystemExit("error: there is no lab's report\n  help: run `finish` on the labs' machines first")
         self.machines = list(lines(find("machine.jsonl")))
+        self.lab_hosts = {f"lab{index}": host for index, host in enumerate(kit.having("lab"))}
+        self.hops = list(lines(find("hops.jsonl")))
         self.stacks = list(lines(find("stacks.jsonl")))
         self.history = sorted(lines(find("cluster.jsonl")), key=lambda it: it["at"])
         self.began = max(lab["began_unix_s"] for lab in self.labs.values())
@@ -138,7 +140,8 @@ def describe_failover(failover):
 def describe_fault(run, fault, next_at):
     victims = {name for name, owner in run.owners(fault.at).items() if owner in fault.executors}
     victims |= {it["name"] for failover in fault.failovers for it in failover["recovered"]}
-    first, end = fault.at + FIRST_S, min(fault.at + FOLLOWED_S, next_at)
+    paced_at = min((at for at, _ in run.noted("pace") if at > fault.at + FIRST_S), default=next_at)
+    first, end = fault.at + FIRST_S, min(fault.at + FOLLOWED_S, next_at, paced_at)
     yield f"{fault.at - run.began:.1f} s: {fault.label}, {len(victims)} victims"
     for who, is_counted in [("victims", victims.__contains__), ("bystanders", lambda it: it not in victims)]:
         yield f"  {who:10}  first {FIRST_S} s: {run.worst(fault.at, first, is_counted, under_way=True)}"

@@ -37,6 +37,7 @@ pub struct Meter {
     timeline: Vec<Second>,
     events_this_second: u64,
     this_second: Microseconds,
+    late_this_second: Microseconds,
 }
 
 /// The time during which waits are put down to one fault.
@@ -77,6 +78,7 @@ impl Meter {
             timeline: Vec::new(),
             events_this_second: 0,
             this_second: Microseconds::default(),
+            late_this_second: Microseconds::default(),
         }
     }
 
@@ -126,6 +128,7 @@ impl Meter {
     /// How far behind its own schedule the model server sent an event.
     pub fn handle_lateness(&mut self, lateness: Duration) {
         self.lateness.record(lateness);
+        self.late_this_second.record(lateness);
     }
 
     pub fn handle_wait(&mut self, harness: usize, wait: Wait) {
@@ -188,7 +191,8 @@ impl Meter {
             let at_s = self.timeline.len();
             let (events, delay) = (take(&mut self.events_this_second), take(&mut self.this_second));
             let (counts, delay) = (delay.counts(), delay.percentiles());
-            self.timeline.push(Second { at_s, events, delay, counts });
+            let late_counts = take(&mut self.late_this_second).counts();
+            self.timeline.push(Second { at_s, events, delay, counts, late_counts });
             if self.settled.is_none() {
                 self.unsettled.handle_next_second();
             }

@@ -106,6 +106,8 @@ pub struct Second {
     pub delay: Percentiles,
     /// How many waits took from 2^(key / 8) µs until the next key. Unlike percentiles, those of several labs add up.
     pub counts: BTreeMap<u8, u64>,
+    /// The same for how late the model was with each write.
+    pub late_counts: BTreeMap<u8, u64>,
 }
 
 #[derive(Debug, Serialize)]
