@@ -98,15 +98,6 @@ def serve_page(connection, request):
     return response
 
 
-def driftwood_save():
-    """With this and the next, `driftwood upgrade` hands the conversation to new code, and users stay connected."""
-    return None if open_turns else json.dumps(conversation)
-
-
-def driftwood_restore(state):
-    conversation.extend(json.loads(state))
-
-
 async def main():
     # Whatever listens, on any port, gets the connections made to the program's URLs. Without
     # pings, a program that has nothing to do can be put to sleep.

@@ -32,6 +32,9 @@ pub const PYTHON_TEMPLATE: Tree = &[
     file!("templates/python", "requirements.txt"),
 ];
 
+/// The part of the manifest that names the template's variables.
+pub const PYTHON_UPGRADE: &str = file!("templates/python", "upgrade.toml").1;
+
 pub const TYPESCRIPT_TEMPLATE: Tree = &[
     file!("templates/typescript", "main.ts"),
     file!("templates/typescript", "package.json"),
@@ -75,6 +78,13 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/blocking.py"),
     file!("python", "guest/_driftwood/builtin.py"),
     file!("python", "guest/_driftwood/calls.py"),
+    file!("python", "guest/_driftwood/carry/__init__.py"),
+    file!("python", "guest/_driftwood/carry/kinds.py"),
+    file!("python", "guest/_driftwood/carry/packing.py"),
+    file!("python", "guest/_driftwood/carry/pouring.py"),
+    file!("python", "guest/_driftwood/carry/project.py"),
+    file!("python", "guest/_driftwood/carry/source.py"),
+    file!("python", "guest/_driftwood/carry/suspended.py"),
     file!("python", "guest/_driftwood/clocks.py"),
     file!("python", "guest/_driftwood/constants.py"),
     file!("python", "guest/_driftwood/draws.py"),

@@ -59,10 +59,10 @@ fn language_of(dir: &Path) -> Option<(&'static str, Language)> {
 
 /// Writes a working agent into `dir`, and returns the name of its app. Overwrites nothing.
 pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
-    let (main, own) = match language {
-        Language::Go => ("main.go", embedded::GO_TEMPLATE),
-        Language::Python => ("main.py", embedded::PYTHON_TEMPLATE),
-        Language::Typescript => ("main.ts", embedded::TYPESCRIPT_TEMPLATE),
+    let (main, own, upgrade) = match language {
+        Language::Go => ("main.go", embedded::GO_TEMPLATE, ""),
+        Language::Python => ("main.py", embedded::PYTHON_TEMPLATE, embedded::PYTHON_UPGRADE),
+        Language::Typescript => ("main.ts", embedded::TYPESCRIPT_TEMPLATE, ""),
     };
     let files = || own.iter().chain(embedded::EVERY_TEMPLATE);
     if let Some((taken, _)) = files().find(|(path, _)| dir.join(path).exists()) {
@@ -72,7 +72,8 @@ pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let name = app_name(&dir.canonicalize()?.file_name().unwrap_or_default().to_string_lossy());
     for (path, text) in files() {
-        write(&dir.join(path), &text.replace("{name}", &name).replace("{main}", main))?;
+        let text = text.replace("{name}", &name).replace("{main}", main);
+        write(&dir.join(path), &text.replace("{upgrade}", upgrade))?;
     }
     Ok(name)
 }

@@ -118,8 +118,16 @@ fn a_library_that_is_named_by_its_path_is_installed_afresh_and_may_seed_random()
 #[test]
 fn state_handlers_run_to_their_end_in_the_copy_of_main_that_serves_or_else_refuse() -> Result<()> {
     let mut python = Command::new("python3");
-    python.env("PYTHONPATH", guest::repository().join("sdk/python/guest/_driftwood"));
+    python.env("PYTHONPATH", guest::repository().join("sdk/python/guest"));
     output(python.args(["-B", "-c", include_str!("state_handlers.py")])).map(drop)
+}
+
+#[test]
+fn variables_are_carried_in_place_or_else_refused_by_name() -> Result<()> {
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", guest::repository().join("sdk/python/guest"));
+    let script = guest::repository().join("crates/driftwood/tests/languages/python/carrying.py");
+    output(python.arg("-B").arg(script)).map(drop)
 }
 
 fn run_beside_the_build_scripts(script: &str) -> Result<()> {

@@ -4,7 +4,7 @@ import io
 import sys
 import types
 
-import upgrade
+from _driftwood import upgrade
 
 NOTES = """
 notes = []
@@ -27,6 +27,9 @@ class Call(io.BytesIO):
 
     def setblocking(self, _):
         pass
+
+    def recv(self, count, _):
+        return self.getvalue()[:count]
 
     def makefile(self, _):
         return io.BytesIO(self.getvalue())

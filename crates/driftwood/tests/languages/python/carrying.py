@@ -1,0 +1,240 @@
+"""The SDK's hand-over by `[upgrade]`. It is plain Python, so this needs no build.
+
+Each code is a process of its own, which runs its main.py and is then asked as the host would ask.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from textwrap import dedent
+
+RUNNER = """
+import json, sys, types
+from _driftwood import carry
+from _driftwood.carry import project
+
+folder, side, plan, then = sys.argv[1:]
+project.root = folder + "/"
+sys.path.insert(0, folder)
+project.note_start()
+main = sys.modules["__main__"] = types.ModuleType("__main__")
+main.__file__ = folder + "/main.py"
+exec(compile(open(main.__file__).read(), main.__file__, "exec"), vars(main))
+project.note_first_user()
+if side == "old":
+    exec(then, vars(main), {})
+    status, body = carry.give(json.loads(plan), main, sys.modules.get("main"))
+else:
+    status, body = carry.take(json.loads(plan), main, None, sys.stdin.buffer.read())
+    if status == 200:
+        exec(then, vars(main), {})
+sys.stdout.buffer.write(b"%d" % status + body)
+"""
+
+
+def run(side, files, plan, then, state=b""):
+    with tempfile.TemporaryDirectory() as folder:
+        for name, text in (files if isinstance(files, dict) else {"main.py": files}).items():
+            Path(folder, name).parent.mkdir(exist_ok=True)
+            Path(folder, name).write_text(dedent(text))
+        command = [sys.executable, "-B", "-c", RUNNER, folder, side, json.dumps(plan), dedent(then)]
+        done = subprocess.run(command, input=state, capture_output=True)
+    assert done.returncode == 0, done.stderr.decode()
+    return int(done.stdout[:3]), done.stdout[3:]
+
+
+def upgrade(old, new=None, *, lives="", check="", keep=(), drop=(), restart=(), **flags):
+    """`lives` is what the old code does once it has users. Returns why it is not carried."""
+    keep = [{"new": it.split("=")[0], "old": it.split("=")[-1]} for it in keep]
+    plan = {"keep": keep, "drop": drop, "restart": restart}
+    plan |= dict.fromkeys(["is_reversed", "is_paused", "is_dry_run"], False) | flags
+    status, body = run("old", old, plan, lives)
+    if plan["is_dry_run"]:
+        return json.loads(body.split(b"\n")[0])
+    if status == 200:
+        status, body = run("new", new or old, plan, check, body)
+    return None if status == 200 else f"{status} {body.decode()}"
+
+
+def carried(*codes, **options):
+    assert (why := upgrade(*codes, **options)) is None, why
+
+
+def stopped(status, words, *codes, **options):
+    why = upgrade(*codes, **options) or "it was carried"
+    assert why.startswith(str(status)) and all(word in why for word in words), why
+    return why
+
+
+def what_the_new_code_has_captured_is_the_carried_state():
+    code = """
+        from collections import defaultdict, deque
+        notes, state, recent = [], {"messages": [], "n": 0}, deque(maxlen=3)
+        tree = defaultdict(lambda: defaultdict(dict))
+        remember, first = notes.append, state["messages"].__len__
+        count = 0
+        def bump():
+            global count
+            count += 1
+    """
+    lives = """
+        notes.append({"of": state["messages"]}); state["messages"] += ["a", notes[0]]
+        state["n"] = 2; recent.extend("abcd"); tree["x"]["y"]["z"] = 1; bump()
+    """
+    check = """
+        remember(1); assert len(notes) == 2 and first() == 2 and count == 1 and state["n"] == 2
+        assert notes[0]["of"] is state["messages"] and state["messages"][1] is notes[0]
+        assert list(recent) == list("bcd") and tree["x"]["y"] == {"z": 1} and tree["p"]["q"] == {}
+    """
+    keep = ["notes", "state", "recent", "tree", "count"]
+    carried(code, lives=lives, check=check, keep=keep)
+    stopped(409, ["`recent`", "3 items"], code, code.replace("=3", "=2"), lives=lives, keep=keep)
+    stopped(409, ["`a`", "`b`"], "a, b = [], []", "a = b = []", keep=["a", "b"])
+    stopped(409, ["`a`", "list", "dict"], "a = []", "a = {}", keep=["a"])
+    stopped(409, ["`a`", "list", "int"], "a = []", "a = 0", keep=["a"])
+
+
+def a_forgotten_or_renamed_variable_refuses_by_name():
+    old, new, lives = "conversation = []", "history = []", "conversation.append(1)"
+    stopped(409, ["`conversation`", "neither"], old)
+    stopped(409, ["`conversation`", "`history`"], old, new, keep=["history"])
+    stopped(409, ["`conversation`", "no such"], old, new, keep=["conversation"])
+    stopped(409, ["`typo`"], old, new, keep=["history=typo"], drop=["conversation"])
+    rename = {"keep": ["history=conversation"], "check": "assert history == [1]"}
+    carried(old, new, lives=lives, **rename)
+    # The rename stays in the manifest for the next release, and for a rollback from that.
+    carried(new, lives="history.append(1)", **rename)
+    back = {"keep": ["conversation=history"], "lives": "history.append(1)", "is_reversed": True}
+    carried(new, old, check="assert conversation == [1]", **back)
+    carried(new, check="assert history == [1]", **back)
+    carried(old, old + "\nnotes = [2]", keep=["conversation", "notes"], check="assert notes == [2]")
+
+
+def only_what_cannot_have_changed_is_a_constant():
+    files = {
+        "main.py": """
+            from __future__ import annotations
+            import enum, re, typing, state as shared
+            from pathlib import Path
+            from sys import argv
+            from state import cache
+            MODEL, page, WORDS, Alias = "m", Path("."), (re.compile("a"), 1), typing.List[int]
+            TOOLS = [{"type": "function"}]
+            LOG = []
+            turns = hidden = 0
+            class Role(enum.Enum):
+                USER = 1
+            class Store:
+                items = []
+                limits = [1]
+            def make():
+                seen = []
+                return lambda: seen
+            recall = make()
+            def take_turn():
+                global turns
+                turns += 1
+                shared.last = 1
+        """,
+        "state.py": "cache = {}\nlast = 0\nlimit = 5",
+    }
+    lives = "LOG.append(1); Store.items.append(1); globals()['hid' + 'den'] = 1"
+    found = upgrade(files, lives=lives, is_dry_run=True)
+    variables = ["LOG", "Store.items", "hidden", "recall", "state.cache", "state.last", "turns"]
+    assert sorted(found["refused"]) == variables, found
+    assert {"MODEL", "TOOLS", "page", "state.limit"} <= set(found["constants"]), found
+    keep = [it.replace("state.cache", "cache") for it in variables if it != "recall"]
+    check = "assert LOG == Store.items == [1] == [hidden] and cache == {1: 2} == shared.cache"
+    carried(files, lives=lives + "; cache[1] = 2", keep=keep, drop=["recall"], check=check)
+
+
+def other_modules_are_loaded_and_their_importers_see_the_carried_value():
+    files = {"main.py": "from pkg.ids import session", "pkg/ids.py": "session = 'new'"}
+    old = files | {"pkg/ids.py": "session = 'old'"}
+    carried(old, files, keep=["pkg.ids.session"], check="assert session == 'old'")
+    lazy = {"main.py": "", "tools.py": "cache = {}"}
+    lives, check = "import tools; tools.cache[1] = 2", "import tools; assert tools.cache == {1: 2}"
+    carried(lazy, lives=lives, keep=["tools.cache"], check=check)
+    stopped(409, ["`notes`", "twice"], "notes = []", lives="import main", keep=["notes"])
+
+
+def an_object_that_cannot_be_carried_refuses_by_name():
+    for value in ["threading.Lock()", "asyncio.Event()", "[asyncio.Lock()]", "[lambda: 1]"]:
+        stopped(409, ["`thing`"], f"import asyncio, threading\nthing = {value}", keep=["thing"])
+    lives = "import collections as c; nested['a'] = c.defaultdict(lambda: 1)"
+    stopped(409, ["`nested`", "factory"], "nested = {}", lives=lives, keep=["nested"])
+
+
+def a_frameworks_state_is_reached_by_dotted_paths_of_which_none_is_forgotten():
+    code = """
+        import argparse, threading
+        saver = argparse.Namespace(storage={}, blobs={}, kinds=["own"], lock=threading.Lock())
+    """
+    lives = "saver.storage[1] = saver.blobs[1] = 2"
+    stopped(409, ["`saver`", "`saver.storage`", "`saver.blobs`"], code, lives=lives, keep=["saver"])
+    stopped(409, ["`saver.blobs`"], code, lives=lives, keep=["saver.storage"])
+    stopped(409, ["`saver.stor`"], code, lives=lives, keep=["saver.stor"])
+    carried(code, lives=lives, keep=["saver.storage"], drop=["saver.blobs"])
+    both = {"keep": ["saver.storage", "saver.blobs"], "check": "assert saver.blobs == {1: 2}"}
+    carried(code, lives=lives, **both)
+
+
+def the_projects_objects_keep_their_fields_or_refuse():
+    code = """
+        from dataclasses import dataclass, field
+        @dataclass(slots=True)
+        class Message:
+            text: str
+            # more
+        class Memory:
+            def __init__(self):
+                self.messages = []
+        memory = Memory()
+        add = memory.messages.append
+    """
+    options = {"lives": "add(Message('hi'))", "keep": ["memory"]}
+    grown = code.replace("# more", "tags: list = field(default_factory=list)")
+    grown = grown.replace("self.messages = []", "self.messages, self.cost = [], 7")
+    check = "add(1); assert memory.messages == [Message('hi', []), 1] and memory.cost == 7"
+    carried(code, grown, check=check, **options)
+    stopped(409, ["`memory`", "`messages`"], code, code.replace(".messages", ".log"), **options)
+    stopped(409, ["`memory`", "`role`"], code, code.replace("# more", "role: str"), **options)
+    stopped(409, ["`memory`", "`Message`"], code, code.replace("Message", "Note"), **options)
+
+
+def a_suspended_function_makes_it_wait_unless_it_may_be_restarted():
+    code = """
+        import asyncio, threading
+        loop, never, held = asyncio.new_event_loop(), threading.Event(), []
+        class Gate:
+            async def approve(self, amount):
+                await asyncio.Event().wait()
+        async def talk():
+            await Gate().approve(5)
+        def poll(started):
+            started.set()
+            never.wait()
+        def remind(): pass
+        def pages():
+            yield 1
+    """
+    options = {"drop": ["loop", "never", "held"]}
+    task = "held.append(loop.create_task(talk())); loop.run_until_complete(asyncio.sleep(0))"
+    why = stopped(503, ["`Gate.approve`"], code, lives=task, restart=["talk"], **options)
+    assert "`talk`" not in why
+    carried(code, lives=task, restart=["talk", "approve"], **options)
+    carried(code, lives=task, is_paused=True, **options)
+    found = upgrade(code, lives=task, restart=["talk"], is_dry_run=True, **options)
+    assert (found["waiting"], found["abandoned"]) == ({"Gate.approve": ["amount", "self"]}, {"talk": []})
+    thread = "e = threading.Event(); threading.Thread(target=poll, args=[e], daemon=True).start(); e.wait()"
+    stopped(503, ["`poll`"], code, lives=thread, **options)
+    stopped(503, ["`remind`"], code, lives="loop.call_later(60, remind)", **options)
+    carried(code, lives="loop.call_later(60, remind).cancel()", **options)
+    carried(code, lives="cycle = [pages()]; next(cycle[0]); cycle.append(cycle)", **options)
+
+
+for test in [it for it in list(globals().values()) if getattr(it, "__name__", "").count("_") > 3]:
+    if callable(test):
+        test()
