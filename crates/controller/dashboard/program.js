@@ -1,6 +1,7 @@
 // One program: its turns, where it is, where it has been, and what it prints.
 
 import { badge, badges, byId, command, count, faint, grid, h, show, size, table, time } from "./dom.js";
+import * as dryRun from "./dry-run.js";
 import { know } from "./facts.js";
 import { Output } from "./output.js";
 import { caveat, present } from "./present.js";
@@ -29,6 +30,7 @@ export function draw(name, address, nodes) {
   show(byId("program-title"), name, program && !fact.isOld ? badges(program) : null);
   if (fact.refusal === "not_found") show(byId("program-facts"), h("p", {}, "No program has this name. ", h("a", { href: "#" }, "See all programs.")));
   else present(byId("program-facts"), fact, (it) => [overview(it), migration(it, nodes.value ?? [])]);
+  dryRun.draw(program && !program.outcome ? { name, path: pathOf(name), id: program.id } : null);
   const number = Number(address.get("turn"));
   const isTurn = Number.isSafeInteger(number) && number > 0;
   byId("turn").hidden = !program || !isTurn;

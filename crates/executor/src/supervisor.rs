@@ -182,6 +182,7 @@ impl Supervisor {
             Order::Locate(request) => {
                 self.report([Report::Located(request, self.ports.log.durable())]);
             }
+            Order::DryRun(request, order) => self.dry_run(request, *order),
             Order::Review(question, review) => self.review(question, *review),
             Order::Stop(id) if self.slot(id).is_none() => _ = self.early_stops.insert(id),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
@@ -555,6 +556,14 @@ impl Supervisor {
             self.preparations.insert(id.program, preparation);
             self.post(id.program, Mail::Upgrade(spec, terms, Some(bequest)));
         }
+    }
+
+    fn dry_run(&mut self, request: u64, order: driftwood_protocol::dry_run::DryRun) {
+        let (ports, durable) = (self.ports.clone(), self.ports.log.durable());
+        self.run_errand(async move {
+            let tried = ports.restorer.dry_run(order, durable, ports.clock.clone());
+            Some(Report::Tried(request, tried.await))
+        });
     }
 
     fn review(&mut self, question: u64, review: Review) {

@@ -125,9 +125,11 @@ impl Clip for Report {
             Self::Status(_, status) => status.clip(),
             Self::Prepared(_, Err(why))
             | Self::Reviewed(_, Err(NotFound::Interrupted(why) | NotFound::Unreadable(why)))
+            | Self::Tried(_, Err(why))
             | Self::Diverged(_, why)
             | Self::RefusedCode(_, why) => why.clip(),
             Self::NotUpgraded(_, _, why) => why.clip(),
+            Self::Tried(_, Ok(findings)) => findings.reasons.iter_mut().for_each(Clip::clip),
             Self::Reviewed(_, Ok(found)) => {
                 found.effects.clip();
                 found.carried.clip();

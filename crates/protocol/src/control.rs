@@ -218,6 +218,8 @@ pub enum Order {
         /// The new revision's `[upgrade]`. In a rollback, that of the old code's revision, reversed.
         plan: Option<crate::plan::Plan>,
     },
+    /// Answer with `Tried`, and with this number.
+    DryRun(u64, Box<crate::dry_run::DryRun>),
     /// Answer with `Located`, and with this number.
     Locate(u64),
     /// Answer with `Reviewed`, and with this number.
@@ -467,6 +469,8 @@ pub enum Report {
     Errand(Boot, Box<Errand>),
     /// The answer to `CopyRecords`, with its ticket.
     RecordsCopied(ProgramId, u64, Result<Copied, Unread>),
+    /// The answer to `DryRun`, or why that is worth another try.
+    Tried(u64, Result<Box<crate::dry_run::Findings>, String>),
     /// The answer to `ReadPast`.
     PastRead(u64, Polled),
     /// On a new connection: the last `KeepTime`, and all the time since.

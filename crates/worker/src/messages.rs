@@ -117,6 +117,13 @@ pub enum Command {
     ReadClock,
     /// Get the guest's state once it is between turns, if that is before this time, and freeze it.
     HandOver(Duration, Option<Box<Plan>>),
+    /// Run what has been replayed with no anchors, as a copy in a dry run, and get its state at once.
+    Rehearse {
+        /// What its SDK is to follow.
+        plan: Box<Plan>,
+        /// Whether the program is paused.
+        is_paused: bool,
+    },
     /// The upgrade is off.
     GoOn,
     /// Run the guest no more, and send what it has written. This may come ahead of `GoLive`.
@@ -156,7 +163,7 @@ pub struct Probe {
 }
 
 /// What new code has of the old before it first runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inheritance {
     /// Its monotonic clock goes on from here.
     pub clock: ClockReading,
@@ -260,6 +267,10 @@ pub enum Event {
     Legacy(Bytes),
     /// The answer to `HandOver`, after all the pieces.
     HandedOver(Result<(), NotUpgraded>),
+    /// What the guest's SDK has found in a dry run, as JSON. It comes before `HandedOver` or `TookOver`.
+    Survey(Bytes),
+    /// Why a program would not have been asked for its state, as its copy has been.
+    Obstacle(String),
     /// The program on trial waits for users.
     Listening,
     /// The answer to `TakeOver`, after all the chunks. A refusal comes as `Failed`.
@@ -277,7 +288,9 @@ pub enum Event {
 impl Clip for Event {
     fn clip(&mut self) {
         match self {
-            Self::Failed(Failure { text, .. }) | Self::Crashed(text) => text.clip(),
+            Self::Failed(Failure { text, .. }) | Self::Crashed(text) | Self::Obstacle(text) => {
+                text.clip()
+            }
             Self::HandedOver(Err(why)) => why.clip(),
             Self::Parting(outcome) => outcome.clip(),
             Self::Console(excerpt) => excerpt.clip(),

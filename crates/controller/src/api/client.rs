@@ -352,6 +352,14 @@ impl Client {
         self.waiting(upgrade.wait_ms).act_on(program, "/upgrade", to_json(upgrade)).await
     }
 
+    /// Tries that on a copy of the program, and changes nothing.
+    pub async fn dry_run(
+        &self,
+        program: &ProgramView,
+    ) -> Result<driftwood_protocol::dry_run::Findings, Refusal> {
+        self.act_on(program, "/dry-run", Bytes::new()).await
+    }
+
     /// Returns once a fork of the program is live or has ended.
     pub async fn fork(&self, name: &str, mut fork: Fork) -> Result<Forked, Refusal> {
         fork.request.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));

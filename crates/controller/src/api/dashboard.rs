@@ -13,13 +13,14 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 18] = [
+const FILES: [(&str, &str, &str); 19] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
     asset!("bodies.js", "text/javascript"),
     asset!("charts.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
+    asset!("dry-run.js", "text/javascript"),
     asset!("facts.js", "text/javascript"),
     asset!("going-back.js", "text/javascript"),
     asset!("main.js", "text/javascript"),

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use driftwood_protocol::control::{Assignment, Outcome, Vitals};
+use driftwood_protocol::dry_run::Findings;
 use driftwood_protocol::machine::Machine;
 use driftwood_protocol::ticket::IssuedTicket;
 use driftwood_protocol::{History, Position};
@@ -255,6 +256,14 @@ impl Filter for TracedTurn {
             turn, at, cause, ms, revision, missing_before, incomplete, left_behind, said, calls
         });
         grant.role >= TokenRole::Start
+    }
+}
+
+/// Its reasons may quote a program's output.
+impl Filter for Findings {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => Findings { verdict, reasons, survey, section });
+        grant.role >= TokenRole::Deploy
     }
 }
 

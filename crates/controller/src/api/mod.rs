@@ -9,6 +9,7 @@ mod client;
 mod compile_queue;
 mod dashboard;
 mod deploy;
+mod dry_run;
 mod filter;
 mod forward;
 mod guard;

@@ -51,6 +51,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs/{name}/turns/{number}", get(turns::read), Start, Conversation, &["id", "progress", "reading"]),
         ("/v1/programs/{name}/logs", get(logs::logs), Start, Conversation, &["id", "from", "timestamps"]),
         ("/v1/programs/{name}/upgrade", post(routes::upgrade), Deploy, Apps, ID),
+        ("/v1/programs/{name}/dry-run", bare(post(super::dry_run::try_upgrade)), Deploy, Apps, ID),
         ("/v1/programs/{name}/migrate", post(routes::migrate), Admin, Apps, ID),
         ("/v1/programs/{name}/past", get(replay::past), Admin, Past, &[]),
         ("/v1/objects/{*key}", get(replay::object), Admin, Past, &[]),

@@ -46,6 +46,8 @@ pub enum Command {
     Migrate(String, Migrate),
     /// Done once the program is live with its app's latest deployment.
     Upgrade(String, Upgrade),
+    /// Try that on a copy of the program.
+    DryRun(String),
     /// Done once the new program is live or has ended.
     Fork(String, Fork),
     /// Done once the program is live at an earlier moment, or has ended.
@@ -138,6 +140,7 @@ impl Command {
         match self {
             Self::Migrate(name, _)
             | Self::Upgrade(name, _)
+            | Self::DryRun(name)
             | Self::Fork(name, _)
             | Self::Rewind(name, _)
             | Self::Release(name, _)
@@ -174,6 +177,8 @@ pub enum Answer {
     Streams(Vec<StreamView>, Option<Turn>),
     /// What that executor says of a program's past.
     PastRead(Boot, Polled),
+    /// What a dry run has found, or why it is worth another try.
+    Tried(Result<Box<driftwood_protocol::dry_run::Findings>, String>),
     /// What a rewind has left behind.
     Rewound(Box<crate::view::Rewound>),
     /// A ticket.
@@ -232,6 +237,7 @@ impl Cluster {
             }
             Command::Migrate(name, migrate) => self.migrate(&name, migrate),
             Command::Upgrade(name, how) => Ok(Goal::Upgraded(self.program_named(&name)?, how)),
+            Command::DryRun(name) => self.dry_run(request, &name),
             Command::Fork(name, fork) => self.fork(&name, fork),
             Command::Rewind(name, how) => self.rewind(&name, how),
             Command::Release(name, release) => self.release_hold(&name, release),

@@ -66,6 +66,8 @@ pub enum Goal {
     Copied(Incarnation),
     /// An executor has said how far its log is durable, or what it has read of a past.
     Located,
+    /// This executor has answered a dry run.
+    Tried(driftwood_protocol::Boot),
     AllSaved(Vec<Key>),
 }
 
@@ -91,13 +93,17 @@ impl Goal {
     }
 
     fn is_reading(&self) -> bool {
-        matches!(self, Self::Console(..) | Self::Streams(_) | Self::Copied(_) | Self::Located)
+        matches!(
+            self,
+            Self::Console(..) | Self::Streams(_) | Self::Copied(_) | Self::Located | Self::Tried(_)
+        )
     }
 
     fn timeout(&self) -> Duration {
         match self {
             Self::Console(..) | Self::Streams(_) | Self::Located => READ_TIMEOUT,
             Self::Fork(fork) if fork.is_reviewed() => REVIEW_TIMEOUT,
+            Self::Tried(_) => driftwood_protocol::dry_run::ANSWER_WITHIN + READ_TIMEOUT,
             _ => COMMAND_TIMEOUT,
         }
     }
@@ -207,7 +213,12 @@ impl Cluster {
             Goal::QuotaInForce(app) => self.check_quota_in_force(app)?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
             Goal::AllSaved(keys) => keys.iter().try_for_each(|key| self.check_saved(key))?,
-            Goal::Located => return Err(Pending.because("an executor has not answered")),
+            &Goal::Tried(executor) if !self.is_responsive(executor) => {
+                return Ok(Answer::Tried(Err("its executor does not answer".into())));
+            }
+            Goal::Located | Goal::Tried(_) => {
+                return Err(Pending.because("an executor has not answered"));
+            }
             Goal::Confirmed => {}
             Goal::Deployed(app) => {
                 self.check_deployed(app).and_then(|()| self.check_secrets_in_force())?

@@ -30,6 +30,7 @@ mod copies;
 mod credentials;
 mod deploying;
 mod door;
+mod dry_runs;
 mod events;
 mod executors;
 mod failed_deletions;

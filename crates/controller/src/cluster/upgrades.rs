@@ -226,7 +226,8 @@ impl Program {
                 .help(format!("{tries} tries in a row were interrupted; see `driftwood events`")),
             NotUpgraded::NoHandler(_) => NoHandler
                 .because(error)
-                .help("`--keep-code` applies only limits and rules; see docs/agents/upgrades.md"),
+                .help("in Python and TypeScript, add the `[upgrade]` that `--dry-run` prints; \
+                     `--keep-code` applies only limits and rules; see docs/agents/upgrades.md"),
             NotUpgraded::Busy(_) => Conflict.because(error).help("try again, or raise --wait"),
             NotUpgraded::Refused(_) => Conflict.because(error),
         };

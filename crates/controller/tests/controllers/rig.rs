@@ -194,6 +194,7 @@ fn answer(order: Order) -> Vec<Report> {
         }
         Order::Credentials(it) => vec![Report::CredentialsPassed(it.version)],
         Order::Locate(question) => vec![Report::Located(question, Position(0))],
+        Order::DryRun(request, _) => vec![Report::Tried(request, Ok(Box::default()))],
         Order::Review(question, _) => {
             let refusal = NotFound::Refused { why: "it has had no turn".into(), choices: vec![] };
             vec![Report::Reviewed(question, Err(refusal))]

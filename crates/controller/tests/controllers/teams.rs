@@ -47,6 +47,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("POST /v1/apps", Deploy, true),
     ("DELETE /v1/apps/chat", Deploy, false),
     ("POST /v1/programs/p/upgrade", Deploy, false),
+    ("POST /v1/programs/p/dry-run", Deploy, false),
     ("GET /v1/secrets", Deploy, true),
     ("PUT /v1/secrets/K?app=chat", Deploy, false),
     ("DELETE /v1/secrets/K", Deploy, false),

@@ -10,6 +10,7 @@ mod children;
 mod cleaning_up;
 mod closed_requests;
 mod commands;
+mod dry_runs;
 mod egress;
 mod endings;
 mod forks;

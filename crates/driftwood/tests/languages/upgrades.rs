@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use driftwood_lab::{Cluster, Program, Provider};
 
-use crate::project::Project;
+use crate::project::{APP, Project};
 use crate::streams::{PROGRAM, User};
 
 /// Has the template end each turn with a number from its language's ordinary generator.
@@ -38,6 +38,28 @@ fn edit(language: &str, project: &Project) -> Result<()> {
     project.write(main, &source)
 }
 
+/// A dry run names what is missing, and prints the section that the template has. The upgrade is refused.
+fn forget_the_conversation(project: &Project, cluster: &Cluster) -> Result<()> {
+    let (manifest, path) =
+        (fs::read_to_string(project.path("driftwood.toml"))?, project.path("forgetful.toml"));
+    fs::write(&path, manifest.replace(r#"keep = ["conversation"]"#, ""))?;
+    cluster.cli(&["deploy", &path.to_string_lossy()])?;
+    let complaint = "`conversation` is in neither `keep` nor `drop`";
+
+    let tried = cluster.command().args(["upgrade", "--app", APP, "--dry-run"]).output()?;
+    let found = String::from_utf8(tried.stdout)?;
+    ensure!(!tried.status.success() && found.contains(complaint), "{found}");
+    let section = found.split_once("[upgrade]\n").context(found.clone())?.1;
+    ensure!(
+        section.lines().count() == 3 && section.lines().all(|it| manifest.contains(it)),
+        "{found}"
+    );
+
+    let refusal = cluster.cli(&["upgrade", PROGRAM]).err().context("it was upgraded")?;
+    ensure!(format!("{refusal:#}").contains(complaint), "{refusal:#}");
+    Ok(())
+}
+
 /// The program has had one turn, and its model now answers with nothing.
 pub fn upgrade_and_fork(
     language: &str,
@@ -48,7 +70,13 @@ pub fn upgrade_and_fork(
 ) -> Result<()> {
     edit(language, project)?;
     project.build()?;
+    if language == "python" {
+        forget_the_conversation(project, cluster)?;
+    }
     cluster.cli(&["deploy", &project.path("driftwood.toml").to_string_lossy()])?;
+    let found = cluster.cli(&["upgrade", PROGRAM, "--dry-run"])?;
+    let carried = if language == "python" { "conversation" } else { "what its own handlers give" };
+    ensure!(found.starts_with("would take") && found.contains(carried), "{found}");
     cluster.cli(&["upgrade", PROGRAM])?;
 
     let (mut users, mut draws) = (vec![user], BTreeSet::new());

@@ -39,7 +39,11 @@ impl Restorer {
         Ok(child)
     }
 
-    async fn rebuild_parent(&self, spec: &Arc<Spec>, lineage: &Lineage) -> Result<Replica, Failed> {
+    pub(super) async fn rebuild_parent(
+        &self,
+        spec: &Arc<Spec>,
+        lineage: &Lineage,
+    ) -> Result<Replica, Failed> {
         // The parent has run on since, and its later drafts are no part of the fork.
         let is_before_fork = |Point { moment, resume }: &Point| {
             let mut spans = lineage.spans.iter().filter(|span| span.epoch == moment.epoch);

@@ -5,6 +5,7 @@
 //! and has no record after it, is not loaded at all.
 
 mod console;
+mod dry_run;
 mod error;
 mod fork;
 mod past;
@@ -73,6 +74,7 @@ pub struct Restorer {
     pub background_tails: Tails,
     pub recent: Arc<Recent>,
     pub copying: past::CopyingLimits,
+    pub dry_runs: dry_run::DryRuns,
     /// This boot's own.
     pub log: Arc<Log>,
     pub scheduler: Scheduler,

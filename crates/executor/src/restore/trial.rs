@@ -30,6 +30,8 @@ pub struct Trial {
     chunks: Vec<Bytes>,
     /// The uptime at which the guest wants to run.
     timer: Option<Duration>,
+    /// The last that its SDK has sent in a dry run.
+    pub(super) survey: Option<Bytes>,
 }
 
 /// What new code is started with.
@@ -72,16 +74,13 @@ impl Restorer {
         }
         let trial = async {
             let replica = in_time(within, self.load(opened?)).await?;
-            let mut trial = Trial::begin(replica, inheritance, clock);
-            let late = "does not listen. It gets no network until it has taken over";
-            trial.run_until(within, late, |event| matches!(event, Event::Listening)).await?;
-            Ok(trial)
+            Trial::begin(replica, inheritance, clock, within).await
         };
         Box::new(Candidate { files, trial: trial.await })
     }
 }
 
-async fn in_time(
+pub(super) async fn in_time(
     within: Duration,
     step: impl Future<Output = Result<Replica, Failed>>,
 ) -> Result<Replica, NotUpgraded> {
@@ -106,13 +105,25 @@ impl Candidate {
 }
 
 impl Trial {
-    fn begin(replica: Replica, inheritance: Inheritance, clock: Arc<Clock>) -> Self {
-        let mut trial = Self { replica, clock, chunks: Vec::new(), timer: None };
-        trial.worker().send(Command::Try(inheritance));
-        trial
+    pub(super) fn of(replica: Replica, clock: Arc<Clock>) -> Self {
+        Self { replica, clock, chunks: Vec::new(), timer: None, survey: None }
     }
 
-    async fn take_over(mut self, legacy: Vec<Bytes>) -> Result<Self, NotUpgraded> {
+    /// Runs new code until it waits for users.
+    pub(super) async fn begin(
+        replica: Replica,
+        inheritance: Inheritance,
+        clock: Arc<Clock>,
+        within: Duration,
+    ) -> Result<Self, NotUpgraded> {
+        let mut trial = Self::of(replica, clock);
+        trial.worker().send(Command::Try(inheritance));
+        let late = "does not listen. It gets no network until it has taken over";
+        trial.run_until(within, late, |event| matches!(event, Event::Listening)).await?;
+        Ok(trial)
+    }
+
+    pub(super) async fn take_over(mut self, legacy: Vec<Bytes>) -> Result<Self, NotUpgraded> {
         self.worker().send(Command::TakeOver(legacy));
         let late = "does not answer. It gets no network until it has taken over";
         self.run_until(TAKE_OVER_WITHIN, late, |event| matches!(event, Event::TookOver)).await?;
@@ -154,7 +165,17 @@ impl Trial {
         outcome
     }
 
+    /// A trap is the new code's refusal.
     async fn next_event(&mut self) -> Result<Event, NotUpgraded> {
+        match self.next_event_or_trap().await? {
+            Event::Failed(why) => {
+                Err(NotUpgraded::Refused(format!("the new code has not taken over: {why}")))
+            }
+            event => Ok(event),
+        }
+    }
+
+    pub(super) async fn next_event_or_trap(&mut self) -> Result<Event, NotUpgraded> {
         let alarm = self.timer.map(|at| self.clock.instant(at));
         let worker = self.replica.worker.as_mut().expect("it has been loaded");
         let event = tokio::select! {
@@ -176,13 +197,9 @@ impl Trial {
                 self.replica.restored.tail.bytes += chunk.len();
                 self.chunks.push(chunk.clone());
             }
+            Event::Survey(survey) => self.survey = Some(survey.clone()),
             Event::Failed(why)
-                if matches!(why.kind, FailureKind::Trap | FailureKind::NoRoom(_)) =>
-            {
-                return Err(NotUpgraded::Refused(format!(
-                    "the new code has not taken over: {why}"
-                )));
-            }
+                if matches!(why.kind, FailureKind::Trap | FailureKind::NoRoom(_)) => {}
             Event::Failed(why) => return Err(NotUpgraded::Interrupted(why.to_string())),
             _ => {}
         }
@@ -192,7 +209,7 @@ impl Trial {
         Ok(event)
     }
 
-    fn worker(&mut self) -> &mut ScheduledWorker {
+    pub(super) fn worker(&mut self) -> &mut ScheduledWorker {
         self.replica.worker.as_mut().expect("it has been loaded")
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_http::{Body, Malformed, Response};
+use driftwood_protocol::dry_run::SURVEY_BYTES_MAX;
 use driftwood_protocol::plan::{BY_PLAN, PLAN_HEADER};
 use driftwood_protocol::upgrade::{STATE_BYTES_MAX, STATE_HEADER};
 
@@ -120,4 +121,9 @@ pub fn is_about_state(head: &Response) -> bool {
 /// Whether the SDK has answered, by the plan. Its state means nothing to a program's own handler.
 pub fn is_by_plan(head: &Response) -> bool {
     head.headers.lists(STATE_HEADER, BY_PLAN)
+}
+
+/// One that is too long stays so, and still fits a message.
+pub fn clipped_survey(survey: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&survey[..survey.len().min(SURVEY_BYTES_MAX + 1)])
 }

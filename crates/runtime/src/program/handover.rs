@@ -18,7 +18,7 @@ use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, STATE_BYTES_MAX
 use serde::{Deserialize, Serialize};
 
 use super::Program;
-use super::call::{Call, is_about_state, is_by_plan};
+use super::call::{Call, clipped_survey, is_about_state, is_by_plan};
 use crate::chunk::RECORD_BYTES_MAX;
 use crate::format;
 use crate::host::{ALL_ABSENT_BYTES, Carried};
@@ -42,6 +42,7 @@ pub(super) struct Legacy {
     pub state: Bytes,
     /// The plan by which the SDK has made that, as JSON. There is none if a handler has.
     pub plan: Option<String>,
+    pub is_dry_run: bool,
     pub streams: Vec<Carried>,
     pub parents_calls: Bytes,
     pub alarms: Bytes,
@@ -59,6 +60,15 @@ pub struct Handover {
     plan: Option<Plan>,
     /// The last turn when the SDK last found a suspended function.
     suspended_after: Option<Option<Turn>>,
+    dry_run: Option<DryRun>,
+}
+
+/// A copy gets no input, so its turn would never end. It is asked anyway.
+#[derive(Default)]
+struct DryRun {
+    /// Why the program itself would not have been.
+    obstacle: Option<String>,
+    survey: Option<Bytes>,
 }
 
 enum Stage {
@@ -90,6 +100,7 @@ impl Handover {
             why_busy: "it never waits".into(),
             plan: None,
             suspended_after: None,
+            dry_run: None,
         }
     }
 
@@ -97,6 +108,21 @@ impl Handover {
     #[must_use]
     pub fn by_plan(self, plan: Option<&Plan>) -> Self {
         Self { plan: plan.cloned(), ..self }
+    }
+
+    /// One for a copy of a program, whose SDK then lists what it finds and refuses nothing.
+    pub fn dry_run(give_up_at: Duration, plan: &Plan) -> Self {
+        Self { dry_run: Some(DryRun::default()), ..Self::new(give_up_at).by_plan(Some(plan)) }
+    }
+
+    /// What the SDK has found in a dry run, as JSON.
+    pub fn take_survey(&mut self) -> Option<Bytes> {
+        self.dry_run.as_mut()?.survey.take()
+    }
+
+    /// What a real hand-over would have waited for.
+    pub fn take_obstacle(&mut self) -> Option<String> {
+        self.dry_run.as_mut()?.obstacle.take()
     }
 
     /// Whether input from users must wait.
@@ -152,7 +178,13 @@ impl Handover {
         if outcome.is_err() {
             self.hang_up(recorder, now);
         }
-        outcome
+        // A program that takes one request at a time says nothing during a turn.
+        match (outcome, self.dry_run.as_mut().filter(|it| it.obstacle.is_some())) {
+            (Err(NotUpgraded::NoHandler(_)), Some(dry_run)) => {
+                Err(NotUpgraded::Busy(dry_run.obstacle.take().unwrap_or_default()))
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     /// Lets the old code go on.
@@ -166,7 +198,8 @@ impl Handover {
             recorder.state.host.is_runnable().then_some("its timers never rest")
         });
         self.suspended_after = None;
-        self.stage = match why_busy {
+        self.dry_run.iter_mut().for_each(|it| it.obstacle = why_busy.map(str::to_owned));
+        self.stage = match why_busy.filter(|_| self.dry_run.is_none()) {
             Some(why) => {
                 self.why_busy = why.into();
                 Stage::Waiting { not_before: None }
@@ -184,7 +217,7 @@ impl Handover {
         let question = Question {
             plan: self.plan.as_ref()?,
             is_paused: recorder.is_paused,
-            is_dry_run: false,
+            is_dry_run: self.dry_run.is_some(),
         };
         Some(serde_json::json!(question).to_string())
     }
@@ -215,6 +248,9 @@ impl Handover {
             Some(head) if is_by_plan(head) && head.status != 200 => {
                 return Err(NotUpgraded::Refused(call.reason(recorder)));
             }
+            Some(head) if head.status == 503 && self.dry_run.is_some() => {
+                return Err(NotUpgraded::Busy("its handler says that it is busy".into()));
+            }
             Some(head) if head.status == 503 => {
                 recorder.refuse_calls_if_paused();
                 return Ok(self.ask_later(recorder, "it answers 503", now));
@@ -241,21 +277,28 @@ impl Handover {
         let host = &recorder.state.host;
         let why_stale =
             recorder.is_answer_stale().then_some("it goes on writing while it gives its state");
-        if let Some(why) = why_busy(recorder).or(why_stale) {
+        let why_busy = why_busy(recorder).or(why_stale);
+        if let Some(why) = why_busy.filter(|_| self.dry_run.is_none()) {
             return Ok(self.ask_later(recorder, why, now));
         }
-        let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());
+        let streams = if why_busy.is_none() { host.net.streams.carry() } else { Vec::new() };
+        let predecessor = host.as_predecessor().into();
         if streams.iter().any(|it| it.stream.len() > RECORD_BYTES_MAX) {
             return Ok(self.ask_later(recorder, "an absent user's buffer is all but full", now));
         }
         let parents_calls = host.net.streams.carry_parents_calls().into();
         let (last_turn, turn_counts) =
             (host.turns.last, (host.turns.used, host.turns.last_of_timer));
-        let (state, alarms) = (state.into(), recorder.carry_alarms().into());
+        let (state, alarms) = (Bytes::from(state), recorder.carry_alarms().into());
         let plan = self.question(recorder).filter(|_| head.as_ref().is_some_and(is_by_plan));
+        let is_dry_run = self.dry_run.is_some();
+        if let Some(dry_run) = self.dry_run.as_mut().filter(|_| plan.is_some()) {
+            dry_run.survey = state.split(|it| *it == b'\n').next().map(clipped_survey);
+        }
         let legacy = Legacy {
             state,
             plan,
+            is_dry_run,
             streams,
             parents_calls,
             alarms,

@@ -7,7 +7,7 @@ use driftwood_http::Request;
 use driftwood_http::websocket::check_resumption;
 
 use super::Program;
-use super::call::{Call, is_about_state, is_by_plan};
+use super::call::{Call, clipped_survey, is_about_state, is_by_plan};
 use super::handover::Legacy;
 use crate::format;
 use crate::host::{Arrival, Carried, Mark};
@@ -21,6 +21,8 @@ pub struct Takeover {
     /// Until the state has been accepted.
     put: Option<Call>,
     is_by_plan: bool,
+    is_dry_run: bool,
+    survey: Option<Bytes>,
     waiting: VecDeque<Carried>,
     /// Handshakes that have no answer yet, each with its stream.
     resuming: Vec<(Call, Request, Bytes)>,
@@ -45,6 +47,7 @@ impl Takeover {
         let Legacy {
             state,
             plan,
+            is_dry_run,
             streams,
             parents_calls,
             alarms,
@@ -70,10 +73,17 @@ impl Takeover {
                 Some(&state),
             )),
             is_by_plan: plan.is_some(),
+            is_dry_run,
+            survey: None,
             waiting: streams.into(),
             resuming: Vec::new(),
             predecessor: Some(predecessor),
         })
+    }
+
+    /// What the SDK would have refused, if this is a dry run, as JSON.
+    pub fn take_survey(&mut self) -> Option<Bytes> {
+        self.survey.take()
     }
 
     /// Whether every record has been made.
@@ -123,8 +133,10 @@ impl Takeover {
             Some(_) => {
                 // A server may send its head first, and read the state, or fail, afterwards.
                 let refusal = |why| format!("its answer to {PUT} does not count, as {why}");
-                let is_whole = put.body(recorder).map_err(refusal)?.is_some();
-                if put.is_read(recorder).map_err(refusal)? && is_whole {
+                let body = put.body(recorder).map_err(refusal)?;
+                if let (true, Some(body)) = (put.is_read(recorder).map_err(refusal)?, body) {
+                    self.survey =
+                        (self.is_by_plan && self.is_dry_run).then(|| clipped_survey(&body));
                     put.hang_up(recorder);
                     self.put = None;
                 } else {

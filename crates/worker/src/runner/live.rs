@@ -433,8 +433,8 @@ impl Live {
             Ok(None) => {}
             Ok(Some(legacy)) => {
                 send_files(program, outbox);
-                let pieces = legacy.chunks(LEGACY_PIECE_BYTES).map(|piece| legacy.slice_ref(piece));
-                outbox.events.extend(pieces.map(Event::Legacy).chain([Event::HandedOver(Ok(()))]));
+                send_legacy(&legacy, outbox);
+                outbox.events.push_back(Event::HandedOver(Ok(())));
                 self.phase = Phase::Frozen;
                 return;
             }
@@ -563,10 +563,15 @@ impl Live {
     }
 }
 
-fn send_files(program: &Program, outbox: &mut Outbox) {
+pub fn send_files(program: &Program, outbox: &mut Outbox) {
     outbox.events.extend(program.has_paged_files().then_some(Event::PagedFiles));
     outbox.events.extend(program.hides_files().then_some(Event::HiddenFiles));
     let files = Bytes::from(program.export_files());
     let pieces = files.chunks(LEGACY_PIECE_BYTES).map(|piece| files.slice_ref(piece));
     outbox.events.extend(pieces.map(Event::Files));
+}
+
+pub fn send_legacy(legacy: &Bytes, outbox: &mut Outbox) {
+    let pieces = legacy.chunks(LEGACY_PIECE_BYTES).map(|piece| legacy.slice_ref(piece));
+    outbox.events.extend(pieces.map(Event::Legacy));
 }

@@ -65,6 +65,7 @@ impl Trial {
             return Ok(self.resting.is_some());
         }
         takeover.advance(program).map_err(|why| refusal(program, &why))?;
+        outbox.events.extend(takeover.take_survey().map(Event::Survey));
         if program.has_records() {
             self.wake();
         } else if self.resting == Some(Activity::Blocked { until: None }) {

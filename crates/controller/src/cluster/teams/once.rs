@@ -65,6 +65,7 @@ impl Command {
             | Self::ReadConsole(..)
             | Self::ListStreams(_)
             | Self::ReadPast(..)
+            | Self::DryRun(_)
             | Self::Record(_)
             | Self::Copy(..) => return None,
         })

@@ -6,6 +6,7 @@ mod connect;
 mod cp;
 mod deploy;
 mod dev;
+mod dry_run;
 mod events;
 mod going_back;
 mod inspect;

@@ -61,6 +61,9 @@ pub struct Args {
     /// Give new code even to a TypeScript program that 0.3.0 built, which then loses its /tmp
     #[arg(long, conflicts_with = "keep_code")]
     drop_files: bool,
+    /// Try the new code on copies, change nothing, and list what would be carried, dropped or refused
+    #[arg(long, conflicts_with_all = ["keep_code", "drop_files"])]
+    dry_run: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -111,6 +114,10 @@ impl Failure {
 
 impl Args {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        if self.dry_run {
+            let (name, app) = (self.name.as_deref(), self.app.as_deref());
+            return super::dry_run::run(client, name, app, self.at_once.into(), &self.format).await;
+        }
         let upgrade = Upgrade {
             wait_ms: Some(millis(Duration::from_secs(self.wait))),
             keep_code: self.keep_code,
