@@ -18,7 +18,7 @@ declare module "driftwood" {
     handshake?(request: Request, offered: string[]): Handshake | Promise<Handshake>;
     /** Answers every other HTTP request, whose body may still be arriving. If the user leaves first, `request.signal` is aborted and the answer's stream cancelled. */
     fetch?(request: Request): Response | Promise<Response>;
-    /** For `driftwood upgrade`: all that new code needs to go on, or `null` in the middle of a turn. */
+    /** For `driftwood upgrade`, in place of `[upgrade]` in the manifest: all that new code needs to go on, or `null` in the middle of a turn. */
     saveState?(): string | Uint8Array | null;
     /**
      * Gets that in the new code, before any user. If it throws, the old code goes on. Then `websocket` is

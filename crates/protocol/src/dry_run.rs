@@ -68,6 +68,7 @@ pub struct Unlisted {
     is_container: bool,
     /// If it is an object that cannot be carried, the paths of the containers in it that hold something.
     parts: BTreeSet<String>,
+    empty_parts: BTreeSet<String>,
 }
 
 /// What an upgrade would come to now. The worst is last.
@@ -148,13 +149,13 @@ impl Steps {
 
 impl Section {
     /// Proposes to lose only what the new code has been seen to make or start for itself, and objects that
-    /// hold nothing. The rest goes in `keep`, where it refuses by name if it cannot be carried.
+    /// hold nothing for which the new code has an empty container. The rest goes in `keep`, where it refuses by name if it cannot be carried.
     fn propose(plan: Option<&Plan>, old: &Survey, new: &Survey) -> Self {
         let Plan { keep, drop, restart, .. } = plan.cloned().unwrap_or_default();
         let mut section = Self { keep: keep.iter().map(Kept::to_string).collect(), drop, restart };
         for (name, variable) in &old.unlisted {
             let own = new.unlisted.get(name);
-            let is_state = |part: &&String| own.is_none_or(|it| !it.parts.contains(*part));
+            let is_state = |part: &&String| own.is_none_or(|it| it.empty_parts.contains(*part));
             let parts = Vec::from_iter(variable.parts.iter().filter(is_state).cloned());
             let is_made_anew = own.is_some_and(|it| !it.can_carry);
             match variable.can_carry || variable.is_container {
@@ -200,7 +201,9 @@ mod tests {
 
     fn survey(variables: &[(&str, bool, bool, &[&str])], waiting: &[&str]) -> Option<Survey> {
         let unlisted = Value::from_iter(variables.iter().map(|&(name, can, is, parts)| {
-            (name, json!({ "can_carry": can, "is_container": is, "parts": parts }))
+            let (empty, parts): (Vec<&str>, Vec<_>) = parts.iter().partition(|it| it.ends_with("[]"));
+            let empty = Vec::from_iter(empty.iter().map(|it| it.trim_end_matches("[]")));
+            (name, json!({ "can_carry": can, "is_container": is, "parts": parts, "empty_parts": empty }))
         }));
         let waiting = Value::from_iter(waiting.iter().map(|&it| (it, json!([]))));
         Some(serde_json::from_value(json!({ "unlisted": unlisted, "waiting": waiting })).unwrap())
@@ -213,14 +216,14 @@ mod tests {
             ("conversation", true, true, &[]),
             ("has_a_lambda", false, true, &[]),
             ("renamed", true, true, &[]),
-            ("saver", false, false, &["saver.storage"]),
+            ("saver", false, false, &["saver.made_on_first_use", "saver.storage"]),
             ("sockets", false, true, &[]),
         ];
         let new = [
             old[0],
             old[1],
             ("has_a_lambda", true, true, &[]),
-            ("saver", false, false, &[]),
+            ("saver", false, false, &["saver.storage[]"]),
             old[5],
         ];
         let (old, new) = (survey(&old, &["approve", "main"]), survey(&new, &["main"]));

@@ -1,7 +1,7 @@
 // Bundles a project and its dependencies.
 
 import { isBuiltin } from "node:module";
-import { dirname } from "node:path";
+import { basename, dirname } from "node:path";
 
 import { decode } from "@jridgewell/sourcemap-codec";
 import { build, formatMessages } from "esbuild";
@@ -11,6 +11,7 @@ import { builtins } from "./builtins.js";
 import { namedCalls } from "./calls.js";
 import { withLeftOverBuilds } from "./left-over-builds.js";
 import { splitBundle } from "./split.js";
+import { ownVariables } from "./variables.js";
 
 const CONDITIONS = ["workerd", "worker"];
 
@@ -36,7 +37,7 @@ export async function bundleProject(main) {
   const { outputFiles: [map, { text }], metafile } = await bundle(main);
   const { mappings, sources: files } = JSON.parse(map.text);
   const parts = splitBundle({ text, lines: decode(mappings) }, files, metafile.inputs);
-  return { ...parts, files, usesContext: text.includes("async_hooks") };
+  return { ...parts, files, main: basename(main), usesContext: text.includes("async_hooks") };
 }
 
 /** Asking a plugin about every import is slow, so it is asked only about those that have failed. */
@@ -72,7 +73,7 @@ function options(main, unresolved, forNode) {
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
     // guest/entry.js sets this.
     define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename", ...INTL },
-    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, awsOverHttp1, namedCalls, buildsForNode(forNode), secondChance(unresolved)],
+    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, awsOverHttp1, namedCalls, ownVariables(main), buildsForNode(forNode), secondChance(unresolved)],
     // The bundler renames a function or a class whose name is taken. See rewrite.js.
     keepNames: true,
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.

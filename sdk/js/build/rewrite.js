@@ -8,11 +8,13 @@
 // - The bundler gives every function its original name with a call, which few need.
 // - An `import()` that the bundler could not follow goes to the table of built-in modules.
 // - A check for a feature does not see a stub. See features.js.
+// - The project's own async functions and timers say that they are pending. See labels.js.
 
 import { parse } from "acorn";
 
 import { needsTables } from "../guest/text/needs-tables.js";
 import { FeatureChecks } from "./features.js";
+import { labelOwnCode } from "./labels.js";
 
 /** The last arguments of `suspend`. */
 const SAVE = "__saved = __driftwood.context, __outer, __outer = null";
@@ -24,7 +26,9 @@ const LEAVE = "if (__outer) __driftwood.context = __outer;";
 const ITERATING = "() => __saved = __driftwood.resumedContext(__saved)";
 
 /** Returns `{ at, removed, text }`s, in order. */
-export function findEdits(source, { usesContext, stubNames = [] }) {
+export function findEdits(source, { usesContext, stubNames = [], own = [] }) {
+  const tree = parse(source, { ecmaVersion: "latest", sourceType: "module", preserveParens: true });
+  const labels = labelOwnCode(tree, own);
   const edits = [];
   const checks = new FeatureChecks(new Set(stubNames));
   const insert = (at, text, removed = 0) => void edits.push({ at, removed, text });
@@ -38,7 +42,7 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
       case "ArrowFunctionExpression":
       case "FunctionDeclaration":
       case "FunctionExpression":
-        return node.async && usesContext ? visitAsyncFunction(node) : visitChildren(node, null);
+        return node.async && (usesContext || labels.has(node)) ? visitAsyncFunction(node) : visitChildren(node, null);
       case "Literal":
         if (!node.regex || !needsTables(node.regex.pattern, node.regex.flags)) return;
         return insert(node.start, ` __driftwood.RegExp(${JSON.stringify(node.regex.pattern)}, "${node.regex.flags}")`, node.raw.length);
@@ -52,6 +56,7 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
         return dropNaming(node.right ?? node.init ?? node.value ?? node.expression, node.computed ? null : (node.left ?? node.id ?? node.key));
       case "CallExpression":
       case "NewExpression":
+        if (labels.has(node)) return surround(node.start, ` __driftwood.timer(${JSON.stringify(labels.get(node))}, `, children, node.end, ")");
         if (evaluatesText(node)) {
           const [code, ...others] = node.arguments;
           visit(node.callee, owner);
@@ -122,8 +127,10 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
   function visitAsyncFunction(node) {
     const { params, body } = node;
     for (const parameter of params) visit(parameter, null);
-    const [before, after] = ["let __saved, __outer; try {", `} finally { ${LEAVE} }`];
-    if (body.type !== "BlockStatement") return surround(body.start, `{ ${before} return `, () => visitResult(body, node), body.end, ` ${after} }`);
+    const count = (step) => (labels.has(node) ? `__driftwood.${step}(${JSON.stringify(labels.get(node))});` : "");
+    const [before, after] = [`${usesContext ? "let __saved, __outer;" : ""}${count("begin")} try {`, `} finally { ${count("end")}${usesContext ? LEAVE : ""} }`];
+    const result = () => (usesContext ? visitResult(body, node) : visit(body, null));
+    if (body.type !== "BlockStatement") return surround(body.start, `{ ${before} return (`, result, body.end, `) ${after} }`);
     // In a block, a function cannot share its name with another or with a `var`. So such a function
     // is made a `var` too, by an assignment at the top from the name that it is given instead.
     const declared = body.body.filter(({ type }) => type === "FunctionDeclaration").map(({ id }) => id);
@@ -131,7 +138,7 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
     const clashes = declared.filter((id) => variables.includes(id.name) || declared.some((other) => other !== id && other.name === id.name));
     insert(body.start + 1, before + clashes.map(({ name, start }) => `var ${name} = ${name}$${start};`).join(""));
     for (const { start, end } of clashes) insert(end, `$${start}`);
-    visit(body, node);
+    visit(body, usesContext ? node : null);
     insert(body.end - 1, after);
   }
 
@@ -171,7 +178,7 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
     insert(end, ` } finally { ${RESTORE} }`);
   }
 
-  visit(parse(source, { ecmaVersion: "latest", sourceType: "module", preserveParens: true }), null);
+  visit(tree, null);
   // The sort is stable, which keeps edits at one place properly nested.
   return [...checks.closings, ...edits, ...checks.openings].sort(byPlace);
 }

@@ -3,6 +3,8 @@
 import { acceptUsers } from "./accept.js";
 import { decoded } from "./body.js";
 import { TooLong } from "./byte-streams.js";
+import { noteSocket } from "./carry/pending.js";
+import { answerByPlan, isByPlan } from "./carry/request.js";
 import { acceptUpgrade } from "./handshake.js";
 import { LAST_CHUNK, readRequestHead, writeChunk, writeHead } from "./http.js";
 import { callBack, report } from "./report.js";
@@ -19,6 +21,7 @@ export function serve(handlers) {
 async function handle(connection, handlers) {
   const departure = new AbortController();
   const { line, headers } = await readRequestHead(connection);
+  if (isByPlan(line, headers, Boolean(handlers.saveState))) return answerByPlan(connection, { line, headers });
   const [method, target] = line;
   const upload = ["GET", "HEAD"].includes(method) ? undefined : new Upload(connection, headers, departure);
   const request = new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body: upload?.stream, signal: departure.signal });
@@ -45,7 +48,8 @@ async function handle(connection, handlers) {
   await acceptUpgrade(connection, key, outcome);
   const socket = new WebSocket(request.url.replace("http", "ws"), { [ACCEPTED]: connection });
   socket.protocol = outcome.protocol;
-  socket.addEventListener("close", () => departure.abort());
+  const forget = noteSocket(handlers.websocket.name);
+  socket.addEventListener("close", () => (forget(), departure.abort()));
   callBack(handlers.websocket, handlers, socket, request);
 }
 

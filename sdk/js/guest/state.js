@@ -12,12 +12,16 @@ export function isAboutState([method, target], { saveState, restoreState }) {
 }
 
 export async function answerAboutState(connection, request, handlers) {
-  const [status, content] = await carryOut(request, handlers).catch((error) => {
+  const answer = await carryOut(request, handlers).catch((error) => {
     report(error);
     return [500, String(error)];
   });
+  await sendState(connection, answer, "1");
+}
+
+export async function sendState(connection, [status, content], mark) {
   const body = typeof content === "string" ? new TextEncoder().encode(content) : content;
-  writeHead(connection, `HTTP/1.1 ${status} `, [["driftwood-state", 1], ["content-length", body.length]]);
+  writeHead(connection, `HTTP/1.1 ${status} `, [["driftwood-state", mark], ["content-length", body.length]]);
   connection.write(body);
   await connection.close();
 }

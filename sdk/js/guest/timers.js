@@ -55,6 +55,11 @@ class Timeout {
     return this;
   }
 
+  /** For guest/carry/pending.js. */
+  get isPending() {
+    return this.#task !== undefined;
+  }
+
   hasRef() {
     return this.#isReferenced;
   }

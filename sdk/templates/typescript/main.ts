@@ -18,7 +18,6 @@ type Role = "user" | "assistant" | "error" | "stopped";
 const conversation: { role: Role; content: string }[] = [];
 const sockets = new Set<WebSocket>();
 let lastTurn = Promise.resolve();
-let openTurns = 0;
 let modelCall: AbortController | undefined;
 
 function say(kind: Role | "text" | "done", text = "", except?: WebSocket) {
@@ -80,13 +79,7 @@ serve({
     socket.addEventListener("close", () => sockets.delete(socket));
     socket.addEventListener("message", ({ data }) => {
       if (data === "") return modelCall?.abort();
-      openTurns++;
-      lastTurn = lastTurn.then(() => answer(data, socket)).finally(() => openTurns--);
+      lastTurn = lastTurn.then(() => answer(data, socket));
     });
-  },
-  // With these two, `driftwood upgrade` hands the conversation to new code, and users stay connected.
-  saveState: () => (openTurns > 0 ? null : JSON.stringify(conversation)),
-  restoreState(state) {
-    conversation.push(...JSON.parse(new TextDecoder().decode(state)));
   },
 });

@@ -224,10 +224,10 @@ impl Program {
             NotUpgraded::Interrupted(_) => Conflict
                 .because(error)
                 .help(format!("{tries} tries in a row were interrupted; see `driftwood events`")),
-            NotUpgraded::NoHandler(_) => NoHandler
-                .because(error)
-                .help("in Python and TypeScript, add the `[upgrade]` that `--dry-run` prints; \
-                     `--keep-code` applies only limits and rules; see docs/agents/upgrades.md"),
+            NotUpgraded::NoHandler(_) => NoHandler.because(error).help(
+                "in Python and TypeScript, add the `[upgrade]` that `--dry-run` prints; \
+                     `--keep-code` applies only limits and rules; see docs/agents/upgrades.md",
+            ),
             NotUpgraded::Busy(_) => Conflict.because(error).help("try again, or raise --wait"),
             NotUpgraded::Refused(_) => Conflict.because(error),
         };

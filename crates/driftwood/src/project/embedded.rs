@@ -42,6 +42,8 @@ pub const TYPESCRIPT_TEMPLATE: Tree = &[
     file!("js", "driftwood.d.ts"),
 ];
 
+pub const TYPESCRIPT_UPGRADE: &str = file!("templates/typescript", "upgrade.toml").1;
+
 pub const GO_SDK: Tree = &[
     file!("go", "build.go"),
     file!("go", "go.mod"),
@@ -134,6 +136,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "build/collector.js"),
     file!("js", "build/engine.js"),
     file!("js", "build/features.js"),
+    file!("js", "build/labels.js"),
     file!("js", "build/left-over-builds.js"),
     file!("js", "build/microtasks.js"),
     file!("js", "build/node-streams.js"),
@@ -149,6 +152,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "build/split.js"),
     file!("js", "build/transfers.js"),
     file!("js", "build/unicode.js"),
+    file!("js", "build/variables.js"),
     file!("js", "build/wrap.js"),
     file!("js", "build/zones.js"),
     file!("js", "guest/abort.js"),
@@ -158,6 +162,12 @@ pub const JS_SDK: Tree = &[
     file!("js", "guest/byte-streams.js"),
     file!("js", "guest/bytes.js"),
     file!("js", "guest/calls.js"),
+    file!("js", "guest/carry/hand-over.js"),
+    file!("js", "guest/carry/names.js"),
+    file!("js", "guest/carry/packing.js"),
+    file!("js", "guest/carry/pending.js"),
+    file!("js", "guest/carry/pouring.js"),
+    file!("js", "guest/carry/request.js"),
     file!("js", "guest/codec.js"),
     file!("js", "guest/compression.js"),
     file!("js", "guest/connection.js"),

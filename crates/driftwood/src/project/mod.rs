@@ -62,7 +62,9 @@ pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
     let (main, own, upgrade) = match language {
         Language::Go => ("main.go", embedded::GO_TEMPLATE, ""),
         Language::Python => ("main.py", embedded::PYTHON_TEMPLATE, embedded::PYTHON_UPGRADE),
-        Language::Typescript => ("main.ts", embedded::TYPESCRIPT_TEMPLATE, ""),
+        Language::Typescript => {
+            ("main.ts", embedded::TYPESCRIPT_TEMPLATE, embedded::TYPESCRIPT_UPGRADE)
+        }
     };
     let files = || own.iter().chain(embedded::EVERY_TEMPLATE);
     if let Some((taken, _)) = files().find(|(path, _)| dir.join(path).exists()) {

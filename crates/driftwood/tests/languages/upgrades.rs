@@ -70,12 +70,12 @@ pub fn upgrade_and_fork(
 ) -> Result<()> {
     edit(language, project)?;
     project.build()?;
-    if language == "python" {
+    if language != "go" {
         forget_the_conversation(project, cluster)?;
     }
     cluster.cli(&["deploy", &project.path("driftwood.toml").to_string_lossy()])?;
     let found = cluster.cli(&["upgrade", PROGRAM, "--dry-run"])?;
-    let carried = if language == "python" { "conversation" } else { "what its own handlers give" };
+    let carried = if language == "go" { "what its own handlers give" } else { "conversation" };
     ensure!(found.starts_with("would take") && found.contains(carried), "{found}");
     cluster.cli(&["upgrade", PROGRAM])?;
 

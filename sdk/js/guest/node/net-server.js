@@ -4,6 +4,9 @@ import { EventEmitter } from "node:events";
 
 import { acceptUsers } from "../accept.js";
 import { latin1Of } from "../bytes.js";
+import { noteSocket } from "../carry/pending.js";
+import { answerByPlan, isHeadByPlan } from "../carry/request.js";
+import { readHead } from "../http.js";
 import { callBack } from "../report.js";
 import { withTicks } from "../ticks.js";
 import { callable } from "./callable.js";
@@ -109,12 +112,14 @@ function closeIfEmpty(server) {
 async function welcome(server, connection) {
   const { sockets, address: local } = server[STATE];
   const head = await connection.peekUntil((/** @type {Uint8Array} */ bytes) => latin1Of(bytes).match(/^.*?\r\n\r\n/s)?.[0]);
+  if (isHeadByPlan(head)) return answerByPlan(connection, await readHead(connection));
   if (sockets.size >= server.maxConnections) return connection.close();
   const remoteAddress = head.match(/\r\nx-forwarded-for: *([^\r]+)/i)?.[1] ?? "0.0.0.0";
   const remote = { remoteAddress, remoteFamily: familyOf(remoteAddress), remotePort: 0 };
   const socket = Socket.ofUser(connection, { server, ...remote, localAddress: local.address, localFamily: local.family, localPort: local.port });
   sockets.add(socket);
   socket.once("close", () => (sockets.delete(socket), closeIfEmpty(server)));
+  if (/\r\nupgrade:/i.test(head)) socket.once("close", noteSocket());
   withTicks(() => callBack(server.emit, server, "connection", socket));
   // Reading is what notices that the user has left.
   socket.read(0);

@@ -8,9 +8,11 @@ mod uploads;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::symlink;
 use std::process::{Child, Command, Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use driftwood_lab::guest;
 
 use crate::project::{APP, Project, output};
 
@@ -21,6 +23,22 @@ fn run(project: &Project) -> Result<(String, String)> {
     let (stdout, stderr) = (String::from_utf8(stdout)?, String::from_utf8(stderr)?);
     ensure!(status.success(), "{stdout}{stderr}");
     Ok((stdout, stderr))
+}
+
+/// A build unpacks the SDK beside its packages. Those of earlier versions may be there too.
+#[test]
+fn typescripts_variables_are_carried_in_place_or_else_refused_by_name() -> Result<()> {
+    let project = Project::bare("typescript", "main.ts", "")?;
+    project.build()?;
+    let (repository, sdk) = (guest::repository(), project.path("sdk"));
+    let lock = fs::read(repository.join("sdk/js/package-lock.json"))?;
+    let mut toolchains = fs::read_dir(guest::toolchains())?.flatten().map(|it| it.path());
+    let ours =
+        toolchains.find(|it| fs::read(it.join("package-lock.json")).is_ok_and(|it| it == lock));
+    output(Command::new("cp").arg("-r").arg(repository.join("sdk/js/.")).arg(&sdk))?;
+    symlink(ours.context("no toolchain")?.join("node_modules"), project.path("node_modules"))?;
+    let script = repository.join("crates/driftwood/tests/languages/typescript/carrying.mjs");
+    output(Command::new("node").arg(script).arg(sdk)).map(drop)
 }
 
 /// The keys of `ENDINGS` in platform/endings.js.

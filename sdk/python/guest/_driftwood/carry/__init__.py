@@ -201,6 +201,8 @@ def _survey(unlisted: dict[str, Any], kept: dict[str, Place]) -> dict[str, Any]:
     for name, value in unlisted.items():
         can_carry = not why_not(value)
         is_container = bool(family_of(value))
-        found = [] if can_carry or is_container else list(parts(name, value, seen))
-        survey[name] = {"can_carry": can_carry, "is_container": is_container, "parts": found}
+        whole = None if can_carry or is_container else value
+        empty = list(parts(name, whole, set(), are_empty=True))
+        found = {"parts": list(parts(name, whole, seen)), "empty_parts": empty}
+        survey[name] = {"can_carry": can_carry, "is_container": is_container, **found}
     return survey

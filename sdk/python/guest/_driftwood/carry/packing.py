@@ -91,8 +91,8 @@ def why_not(value: object) -> str | None:
     return None
 
 
-def parts(name: str, value: object, seen: set[int]) -> Iterator[str]:
-    """The paths of the containers in an object that hold something, and could be carried."""
+def parts(name: str, value: object, seen: set[int], are_empty: bool = False) -> Iterator[str]:
+    """The paths of the containers in an object that hold something and could be carried, or else of the empty ones."""
     level = [(name, value)]
     for _ in range(PART_STEPS_MAX):
         holders, level = level, []
@@ -105,5 +105,5 @@ def parts(name: str, value: object, seen: set[int]) -> Iterator[str]:
                 if not family_of(member):
                     # What a library keeps in its private objects is its own business.
                     level += [] if key.startswith("_") else [(f"{path}.{key}", member)]
-                elif member and not why_not(member):
+                elif not member if are_empty else member and not why_not(member):
                     yield f"{path}.{key}"

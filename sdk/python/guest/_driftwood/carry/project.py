@@ -192,7 +192,7 @@ class Project:
 
     def _assigned_from_outside(self) -> set[str]:
         """As by `state.count += 1`, where the module may have been imported under another name."""
-        paths = set()
+        paths: set[str] = set()
         for module, text in self.sources.items():
             for owner, name in text.attributes:
                 others = [module_of(it["__file__"]) for it in _own([self.modules[module].get(owner)])]

@@ -1,0 +1,180 @@
+// The SDK's hand-over by `[upgrade]`, with the build's own bundling and rewriting, but run by Node.js.
+//
+// Usage: node carrying.mjs SDK. Each code is a process of its own, which is asked as the host would ask.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
+
+const sdk = process.argv[2];
+const { bundleProject } = await import(`${sdk}/build/project.js`);
+const { ownStretches } = await import(`${sdk}/build/labels.js`);
+const { applyEdits, findEdits } = await import(`${sdk}/build/rewrite.js`);
+
+const RUNNER = `
+import { readFileSync, writeSync } from "node:fs";
+import { createRequire } from "node:module";
+globalThis.__driftwood = { carry: (it) => it, require: createRequire(import.meta.url) };
+const { give, take } = await import("${sdk}/guest/carry/hand-over.js");
+globalThis.noteSocket = (await import("${sdk}/guest/carry/pending.js")).noteSocket;
+globalThis.assert = (await import("node:assert/strict")).default;
+const [side, plan] = process.argv.slice(2);
+// The SDK's timers say whether they are pending.
+Object.defineProperty(Object.getPrototypeOf(setTimeout(() => {})), "isPending", { get() { return !this._destroyed } });
+await import("./bundle.mjs");
+if (side === "old") await globalThis.lives();
+const [status, body] = side === "old" ? give(JSON.parse(plan)) : take(JSON.parse(plan), new Uint8Array(readFileSync(0)));
+if (side === "new" && status === 200) await globalThis.check();
+writeSync(1, Buffer.concat([Buffer.from(String(status)), Buffer.from(body)]));
+process.exit();
+`;
+
+async function run(side, code, plan, { lives = "", check = "" }, input) {
+  const folder = mkdtempSync(join(tmpdir(), "carrying-"));
+  const files = typeof code === "string" ? { "main.ts": code } : { ...code };
+  files["main.ts"] += `\nglobalThis.lives = () => { ${lives} }; globalThis.check = () => { ${check} };`;
+  for (const [name, text] of Object.entries({ ...files, "runner.mjs": RUNNER })) {
+    mkdirSync(dirname(join(folder, name)), { recursive: true });
+    writeFileSync(join(folder, name), text);
+  }
+  const { shared, script, files: names, main } = await bundleProject(join(folder, "main.ts"));
+  const rewritten = ({ text, lines }) => applyEdits(text, findEdits(text, { usesContext: false, own: ownStretches(lines, names, text, main) }));
+  writeFileSync(join(folder, "bundle.mjs"), `${rewritten(shared)}\n${rewritten(script)}`);
+  const { status, stdout, stderr } = spawnSync("node", ["runner.mjs", side, JSON.stringify(plan)], { cwd: folder, input });
+  rmSync(folder, { recursive: true });
+  assert.equal(status, 0, String(stderr));
+  return [Number(stdout.subarray(0, 3)), stdout.subarray(3)];
+}
+
+/** `lives` is what the old code does once it has users. Returns why it is not carried. */
+async function upgrade(old, { next = old, keep = [], drop = [], restart = [], lives, check, ...flags } = {}) {
+  const plan = { keep: keep.map((it) => ({ new: it.split("=")[0], old: it.split("=").at(-1) })), drop, restart, ...flags };
+  let [status, body] = await run("old", old, plan, { lives });
+  if (flags.is_dry_run) return JSON.parse(String(body).split("\n")[0]);
+  if (status === 200) [status, body] = await run("new", next, plan, { check }, body);
+  return status === 200 ? "it was carried" : `${status} ${body}`;
+}
+
+const carried = async (...args) => assert.equal(await upgrade(...args), "it was carried");
+
+async function stopped(status, words, ...args) {
+  const why = await upgrade(...args);
+  assert.ok(why.startsWith(status) && words.every((it) => why.includes(it)), why);
+  return why;
+}
+
+const TESTS = {
+  async "what the new code has captured is the carried state"() {
+    const code = `
+      const notes: any[] = [], state = { messages: [] as any[], n: 0 }, index = new Map([["all", new Set()]]);
+      const remember = notes.push.bind(notes), first = ((it) => () => it.length)(state.messages), all = index.get("all");
+      let count = 0, odd: unknown;`;
+    const odd = `[undefined, NaN, -0, 1n, new Date(5), /a/g, new URL("a:b"), Buffer.from("\\n"), new Float32Array([1]), "\\ud800", [1, , 3], JSON.parse('{"__proto__":1}')]`;
+    await carried(code, {
+      keep: ["notes", "state", "index", "count", "odd"],
+      drop: ["first", "all"],
+      lives: `notes.push({ of: state.messages }); state.messages.push("a", notes[0]); state.n = 2; all.add(notes); count++; odd = ${odd}`,
+      check: `remember(1); assert(notes.length === 2 && first() === 2 && count === 1 && state.n === 2 && all.has(notes));
+        assert(notes[0].of === state.messages && state.messages[1] === notes[0]); assert.deepEqual(odd, ${odd})`,
+    });
+    await stopped(409, ["`a`", "`b`"], "const a = [], b = [];", { next: "const a = [], b = a;", keep: ["a", "b"] });
+    await stopped(409, ["`a`", "Array", "Object"], "const a = [];", { next: "const a = {};", keep: ["a"] });
+    await stopped(409, ["`id`", "`let`"], "const id = Math.random();", { keep: ["id"] });
+  },
+
+  async "a forgotten or renamed variable refuses by name"() {
+    const [old, next] = ["const conversation = [];", "const history = [];"];
+    await stopped(409, ["`conversation`", "neither"], old);
+    await stopped(409, ["`conversation`", "`history`"], old, { next, keep: ["history"] });
+    await stopped(409, ["`conversation`", "no such"], old, { next, keep: ["conversation"] });
+    const rename = { keep: ["history=conversation"], check: "assert.deepEqual(history, [1])" };
+    await carried(old, { next, lives: "conversation.push(1)", ...rename });
+    // The rename stays in the manifest for the next release, and for a rollback from that.
+    await carried(next, { lives: "history.push(1)", ...rename });
+    const back = { keep: ["conversation=history"], lives: "history.push(1)", is_reversed: true };
+    await carried(next, { next: old, check: "assert.deepEqual(conversation, [1])", ...back });
+    await carried(next, { check: rename.check, ...back });
+  },
+
+  async "only what cannot have changed is a constant"() {
+    const files = {
+      "main.ts": `#!/usr/bin/env node
+        import { cache, bump } from "./lib/state.ts"; import "./old.cjs"; import "package";
+        declare const absent: number[];
+        const model = "m", WORDS = /a/, TOOLS = [{ type: "function", n: -1 }], LOG = [], fixed = Object.freeze({ a: 1 });
+        const { a, b: [c = []] } = { a: 1, b: [] };
+        enum Role { User }
+        class Store { static items = []; static limits = [1]; }
+        function make() { const seen = []; return () => seen; }
+        const recall = make(), helper = () => 1;
+        if (model) { var turns = 0; }`,
+      "lib/state.ts": "export const cache = new Map(), limit = 5; export let last = 0; export const bump = () => last++;",
+      "old.cjs": "const path = require('node:path'); const notes = []; exports.notes = notes;",
+      "node_modules/package/index.js": "const notes = []; globalThis.leak = notes;",
+    };
+    const lives = "LOG.push(1); Store.items.push(1); cache.set(1, 2); bump()";
+    const found = await upgrade(files, { lives, is_dry_run: true });
+    const variables = ["LOG", "Store.items", "c", "lib.state.cache", "lib.state.last", "old.notes", "recall", "turns"];
+    assert.deepEqual(Object.keys(found.refused).sort(), variables);
+    assert.deepEqual(found.constants.sort(), ["TOOLS", "WORDS", "a", "fixed", "lib.state.limit", "model"]);
+    const check = "assert.deepEqual([LOG, Store.items, cache.get(1), bump()], [[1], [1], 2, 1])";
+    await carried(files, { lives, check, keep: variables.filter((it) => it !== "recall"), drop: ["recall"] });
+  },
+
+  async "an object that cannot be carried refuses by name"() {
+    for (const value of ["new AbortController()", "[Promise.resolve()]", "[() => 1]", "{ get a() { return 1 } }", "new Secret()"]) {
+      await stopped(409, ["`thing`"], `class Secret { #key = 1 } const thing = ${value};`, { keep: ["thing"] });
+    }
+  },
+
+  async "a framework's state is reached by dotted paths, of which none is forgotten"() {
+    const code = {
+      "main.ts": `import { Saver } from "package"; const saver = new Saver();`,
+      "node_modules/package/index.js": "export class Saver { storage = Object.create(null); blobs = {}; kinds = ['own'] }",
+    };
+    const lives = "saver.storage.a = saver.blobs.a = new Uint8Array([2])";
+    await stopped(409, ["`saver`", "`saver.storage`", "`saver.blobs`"], code, { lives, keep: ["saver"] });
+    await stopped(409, ["`saver.blobs`"], code, { lives, keep: ["saver.storage"] });
+    await stopped(409, ["`saver.stor`"], code, { lives, keep: ["saver.stor"] });
+    await carried(code, { lives, keep: ["saver.storage", "saver.blobs"], check: "assert(saver.blobs.a[0] === 2 && saver.blobs.a === saver.storage.a)" });
+  },
+
+  async "the project's objects keep their fields, or refuse"() {
+    const code = `
+      class Message { constructor(public text: string) {} /* more */ }
+      class Memory { messages: any[] = []; }
+      const memory = new Memory(), add = memory.messages.push.bind(memory.messages);`;
+    const options = { lives: "add(new Message('hi'))", keep: ["memory"] };
+    const next = code.replace("/* more */", "tags = [];").replace("= []; }\n      const", "= []; cost = Math.abs(7) }\n      const");
+    await carried(code, { next, check: "add(1); assert.deepEqual([memory.messages, memory.cost], [[new Message('hi'), 1], 7])", ...options });
+    await stopped(409, ["`memory`", "`messages`"], code, { next: code.replaceAll("messages", "log"), ...options });
+    await stopped(409, ["`memory`", "`at`"], code, { next: code.replace("/* more */", "at = Date.now();"), ...options });
+    await stopped(409, ["`memory`", "`Message`"], code, { next: code.replace("Message", "Note"), ...options });
+  },
+
+  async "a pending function makes it wait, unless it may be restarted"() {
+    const files = {
+      "main.ts": `import { Gate } from "./gate.ts"; import "package";
+        const never = () => new Promise(() => {}), on = (event, listener) => listener();
+        async function talk() { await new Gate().approve(); }
+        const quick = async () => 1, nap = async () => await new Promise((end) => setTimeout(end, 1e6));
+        function remind() {}
+        function websocket() { on("message", async () => { await never() }) }`,
+      "gate.ts": "export class Gate { async approve() { await new Promise(() => {}) } }",
+      "node_modules/package/index.js": "async function talk() { await new Promise(() => {}) } talk(); setTimeout(talk, 1e6);",
+    };
+    const why = await stopped(503, ["`gate.Gate.approve`"], files, { lives: "talk()", restart: ["talk"] });
+    assert.ok(!why.includes("`talk`"), why);
+    await carried(files, { lives: "talk(); nap(); return quick()", restart: ["talk", "approve", "nap"] });
+    await carried(files, { lives: "talk()", is_paused: true });
+    await stopped(503, ["`websocket.message`"], files, { lives: "noteSocket(); websocket()", restart: ["websocket"] });
+    await stopped(503, ["`websocket`"], files, { lives: "noteSocket('greet')" });
+    await carried(files, { lives: "noteSocket('greet'); noteSocket()()", restart: ["greet"] });
+    await stopped(503, ["`remind`"], files, { lives: "setTimeout(remind, 1e6)" });
+    await carried(files, { lives: "clearTimeout(setTimeout(remind, 1e6))" });
+  },
+};
+
+for (const [name, test] of Object.entries(TESTS)) await test().catch((cause) => assert.fail(new Error(name, { cause })));

@@ -1,0 +1,87 @@
+// Names the project's own async functions and timers in a bundle. An upgrade waits for those that are pending.
+
+import { childrenOf, moduleOf } from "./variables.js";
+
+/** @typedef {Record<string, any>} Node */
+/** @typedef {{ start: number, end: number, module: string }} Stretch */
+
+const FUNCTION = /^(ArrowFunctionExpression|FunctionDeclaration|FunctionExpression)$/;
+
+/** @param {string} file @returns {boolean} */
+export const isOwn = (file) => !/^builtin:|^<stdin>$|node_modules\//.test(file);
+
+/**
+ * The stretches of `source` that come from the project's own files.
+ * @param {number[][][]} lines Its decoded source map. @param {string[]} files @param {string} source @param {string} main @returns {Stretch[]}
+ */
+export function ownStretches(lines, files, source, main) {
+  /** @type {Stretch[]} */
+  const stretches = [];
+  let [lineStart, last] = [0, -1];
+  for (const segments of lines) {
+    for (const [column, file] of segments) {
+      if (file === undefined || file === last) continue;
+      if (last >= 0 && isOwn(files[last])) stretches.at(-1).end = lineStart + column;
+      if (isOwn(files[file])) stretches.push({ start: lineStart + column, end: source.length, module: moduleOf(files[file], main) });
+      last = file;
+    }
+    lineStart = source.indexOf("\n", lineStart) + 1;
+  }
+  return stretches;
+}
+
+/**
+ * A label is the module, what encloses the function, and its name. A callback with no name is called for its event, or else
+ * for the function that takes it.
+ * @param {Node} tree @param {Stretch[]} stretches @returns {Map<Node, string>}
+ */
+export function labelOwnCode(tree, stretches) {
+  const labels = new Map();
+
+  /** @param {Node} node @param {Node[]} parents @param {string[]} path @param {boolean} isInPromise */
+  function visit(node, parents, path, isInPromise) {
+    if (!stretches.some(({ start, end }) => start < node.end && node.start < end)) return;
+    const module = stretches.find(({ start, end }) => start <= node.start && node.start < end)?.module;
+    const label = (/** @type {string[]} */ steps) => labels.set(node, [module, ...steps].filter(Boolean).join("."));
+    const parent = parents.at(-1);
+    if (module !== undefined && (FUNCTION.test(node.type) || /^Class(Decl|Expr)/.test(node.type)) && !isTopLevel(parents)) {
+      path = [...path, nameOf(node, parents)];
+      // Whoever awaits that promise is pending for as long.
+      isInPromise = parent.type === "NewExpression" && parent.callee.name === "Promise";
+      if (node.async) label(path);
+    } else if (module !== undefined && node.type === "CallExpression" && /^set(Timeout|Interval)\d*$/.test(node.callee.name) && !isInPromise) {
+      const own = node.arguments[0]?.name;
+      label(own ? [originalName(own, parents) ?? own] : [...path, node.callee.name.replace(/\d+$/, "")]);
+    }
+    const inside = node.type === "ParenthesizedExpression" ? parents : [...parents, node];
+    for (const child of childrenOf(node)) visit(child, inside, path, isInPromise);
+  }
+
+  visit(tree, [], [], false);
+  return labels;
+}
+
+/** The bundler makes a function of a module that is loaded on demand. @param {Node[]} parents */
+const isTopLevel = (parents) => parents.at(-1).type === "Property" && /^__(esm|commonJS)$/.test(parents.at(-3)?.callee?.name);
+
+/** @param {Node?} node @returns {string | undefined} */
+const naming = (node) => (node?.callee?.name === "__name" ? node.arguments[1].value : undefined);
+
+/** The bundler renames a function whose name is taken, and then gives it the original back. @param {string} name @param {Node[]} parents */
+function originalName(name, parents) {
+  const statements = parents.flatMap((it) => (Array.isArray(it.body) ? it.body : []));
+  return naming(statements.findLast((it) => naming(it.expression) && it.expression.arguments[0].name === name)?.expression);
+}
+
+/** @param {Node} node @param {Node[]} parents @returns {string} */
+function nameOf(node, parents) {
+  const parent = parents.at(-1);
+  const inClass = node.body?.type === "ClassBody" ? node.body.body.map((/** @type {Node} */ it) => naming(it.body?.[0]?.expression)).find(Boolean) : undefined;
+  const declared = node.id && (originalName(node.id.name, parents) ?? node.id.name);
+  const key = parent.key ?? parent.left?.property ?? parent.id;
+  const call = parent.arguments?.includes(node) ? parent : undefined;
+  const event = call?.arguments.find((/** @type {Node} */ it) => /^[\w$-]+$/.test(it.value) && typeof it.value === "string")?.value;
+  const taker = (call?.callee.property ?? call?.callee)?.name?.replace(/\d+$/, "");
+  const name = inClass ?? naming(parent) ?? declared ?? key?.name ?? key?.value ?? event ?? taker;
+  return /^[\p{L}\p{N}_$-]+$/u.test(name ?? "") ? name : "<anonymous>";
+}

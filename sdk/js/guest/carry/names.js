@@ -1,0 +1,110 @@
+// The project's top-level names, as build/variables.js has each file declare them.
+
+/**
+ * @typedef {{ isThereAtOnce?: boolean, written?: string }} Field `written` is its first value as JSON, if the text has all of that.
+ * @typedef {{ facts: string, get(): any, set?(value: unknown): void }} Declaration
+ * @typedef {{ name: string, kind: "code" | "const" | "let", isMade?: boolean, written?: string, get(): any, set?(value: unknown): void,
+ *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean }} Name
+ * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
+ */
+
+/** @type {[string, Declaration[] | null][]} */
+const modules = [];
+
+/** Whether the program's own server has routes for the hand-over. */
+export let servesState = false;
+
+/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | null} declarations */
+__driftwood.declare = (module, hasRoutes, declarations) => {
+  modules.push([module, declarations]);
+  servesState ||= hasRoutes;
+};
+
+/** @type {(path: string, outer: string) => boolean} */
+export const isWithin = (path, outer) => path === outer || path.startsWith(`${outer}.`);
+
+/** @type {(value: unknown) => boolean} */
+export const isObject = (value) => typeof value === "object" && value !== null;
+
+export class Names {
+  /** @type {Map<string, Name>} */
+  all = new Map();
+  /** The functions and classes that can be carried by name. @type {Map<unknown, Name>} */
+  code = new Map();
+  /** What cannot be listed or reached, and why. @type {Record<string, string>} */
+  unreachable = {};
+
+  constructor() {
+    for (const [module, declarations] of modules) {
+      if (!declarations) this.unreachable[module || "main"] = "is a module whose variables the build could not list";
+      for (const { facts, get, set } of declarations ?? []) {
+        const name = { ...JSON.parse(facts), get, set };
+        name.name = module ? `${module}.${name.name}` : name.name;
+        if (this.all.has(name.name)) this.unreachable[name.name] = "is declared in two files that have the same name";
+        try {
+          if (typeof get() === "function" && name.kind !== "let" && !name.isMade) this.code.set(get(), name);
+          this.all.set(name.name, name);
+        } catch {
+          // Its declaration has yet to run.
+        }
+      }
+    }
+  }
+
+  /** A text says which variable lacks the rest of the path. @param {string} path @returns {Place | string | undefined} */
+  find(path) {
+    const steps = path.split(".");
+    const count = steps.findLastIndex((_, at) => this.all.has(steps.slice(0, at + 1).join("."))) + 1;
+    if (count === 0) return undefined;
+    const { name, get, set } = this.all.get(steps.slice(0, count).join("."));
+    /** @type {Place} */
+    let place = { name, variable: name, value: get(), set };
+    for (const step of steps.slice(count)) {
+      const holder = place.value;
+      // A getter may compute a copy, to which nothing could be carried.
+      const property = Object(holder) === holder ? Object.getOwnPropertyDescriptor(holder, step) : undefined;
+      if (!property || !("value" in property)) return place.name;
+      place = { name: `${place.name}.${step}`, variable: name, value: property.value, set: property.writable ? (value) => (holder[step] = value) : undefined };
+    }
+    return place;
+  }
+
+  /** All that may be state, and the names of the constants. */
+  variables() {
+    /** @type {Map<string, any>} */
+    const variables = new Map();
+    const constants = [];
+    for (const { name, kind, get, isMade, written, statics } of this.all.values()) {
+      const value = get();
+      if (kind === "code") {
+        for (const [key, field] of Object.entries(statics ?? {})) if (hasChanged(value[key], field)) variables.set(`${name}.${key}`, value[key]);
+      } else if (kind === "let" || (typeof value === "function" && isMade)) variables.set(name, value);
+      else if (typeof value === "function") continue;
+      else if (isFixed(value, new Set()) || (written !== undefined && jsonOf(value) === written)) constants.push(name);
+      else variables.set(name, value);
+    }
+    return { variables, constants };
+  }
+}
+
+/** @param {unknown} value @param {Field} field */
+function hasChanged(value, { written }) {
+  if (written !== undefined) return jsonOf(value) !== written;
+  return (value instanceof Map || value instanceof Set) && value.size > 0;
+}
+
+/** @param {unknown} value */
+function jsonOf(value) {
+  try {
+    return JSON.stringify(value);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Whether nothing in it can change. @param {unknown} value @param {Set<unknown>} seen @returns {boolean} */
+export function isFixed(value, seen) {
+  if (!isObject(value) || value instanceof RegExp || value instanceof URL || seen.has(value)) return true;
+  const isPlain = [Object.prototype, Array.prototype, null].includes(Object.getPrototypeOf(value));
+  return isPlain && Object.isFrozen(value) && Object.values(value).every((it) => isFixed(it, seen.add(value)));
+}
