@@ -535,3 +535,4 @@ The independent reviews that found these were made by models.
 - [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)
 - [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)
 - [A sleeper's test took its checkpoint too early](a-sleepers-test-took-its-checkpoint-too-early.md)
+- [The waiting message of a resuming user who left was lost](waiting-message-of-a-resuming-user-who-left-was-lost.md)

@@ -181,10 +181,21 @@ impl Switchboard {
         let stream = &mut self.streams[slot.0];
         if stream.opening.is_some() && !stream.orphaned {
             stream.orphan();
-            if let Some(link) = stream.link {
+            if let Some(link) = stream.link.filter(|_| !stream.has_told_loss) {
                 let reset = Frame::Reset(stream.loss());
                 self.links.notify(link, FromAnchor::Frame(stream.program, stream.serial, reset));
             }
+        }
+    }
+
+    /// A resuming user may never come back, so its last input is kept until the program releases the stream.
+    fn wind_up(&mut self, slot: Slot) {
+        let stream = &mut self.streams[slot.0];
+        let Some(link) = stream.link.filter(|_| stream.owes_input()) else {
+            return self.give_up_stream(slot);
+        };
+        while let Some(frame) = stream.poll_last_frame() {
+            self.links.notify(link, FromAnchor::Frame(stream.program, stream.serial, frame));
         }
     }
 
@@ -620,7 +631,7 @@ impl Switchboard {
     /// frees it once both the program and the socket are done with it.
     fn after_change(&mut self, slot: Slot) {
         if self.streams[slot.0].is_suspended() {
-            self.give_up_stream(slot);
+            self.wind_up(slot);
         }
         self.count_buffers(slot);
         let stream = &mut self.streams[slot.0];

@@ -115,6 +115,9 @@ pub struct Stream {
     #[serde(skip)]
     is_login_revoked: bool,
     continuity: Continuity,
+    /// Whether the program has been told, since it last attached, that the stream is suspended.
+    #[serde(skip)]
+    pub(super) has_told_loss: bool,
     queueing: Queueing,
     /// Whether its socket was dropped for its user's silence.
     #[serde(skip)]
@@ -413,6 +416,7 @@ impl Stream {
             login: None,
             is_login_revoked: false,
             continuity: Continuity::Ends,
+            has_told_loss: false,
             queueing: Queueing::No,
             is_silent: false,
             first_asked: None,
@@ -452,6 +456,21 @@ impl Stream {
 
     pub(super) fn is_suspended(&self) -> bool {
         self.continuity == Continuity::Suspended
+    }
+
+    /// Whether its program may lack some input. That may wait for admission, and a sleep or a move drops it.
+    pub(super) fn owes_input(&self) -> bool {
+        self.is_admitted && !self.orphaned && self.input.kept_bytes() > 0
+    }
+
+    /// What a suspended stream has left to say: the rest of its input, and then its loss.
+    pub(super) fn poll_last_frame(&mut self) -> Option<Frame> {
+        if self.has_told_loss {
+            return None;
+        }
+        let data = self.input.poll_frame().filter(|it| matches!(it, Frame::Data { .. }));
+        self.has_told_loss = data.is_none();
+        data.or(Some(Frame::Reset(self.loss())))
     }
 
     /// What the program is told when the anchor gives the stream up. A resuming user who was heard until
@@ -516,6 +535,7 @@ impl Stream {
         self.note_admission(Admission::Journaled(theirs.offset));
         // That wait counts as a stall.
         self.probe = None;
+        self.has_told_loss = false;
         self.hurry_input();
         self.output.repeat();
         self.note_receipt();
@@ -553,7 +573,7 @@ impl Stream {
     }
 
     pub(super) fn has_pending_frames(&self) -> bool {
-        !self.orphaned && (self.input_changed || self.receipt.is_some())
+        !self.orphaned && !self.is_suspended() && (self.input_changed || self.receipt.is_some())
     }
 
     /// How long those may wait, if at all.
@@ -579,6 +599,9 @@ impl Stream {
     }
 
     pub(super) fn poll_frame(&mut self) -> Option<Frame> {
+        if self.is_suspended() {
+            return None;
+        }
         // An acknowledgement must not wait for a long answer, or the other direction would stall.
         if let Some(ack) = self.receipt.take_if(|receipt| matches!(receipt, Frame::Ack(_))) {
             return Some(ack);

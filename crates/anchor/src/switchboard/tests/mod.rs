@@ -331,6 +331,26 @@ fn a_user_whose_repeated_request_has_lost_its_age_is_made_to_ask_again() {
 }
 
 #[test]
+fn the_last_input_of_a_resuming_user_who_has_left_is_kept_until_the_program_releases_it() {
+    let mut board = switchboard();
+    attach(&mut board, A, 1, Holdings::default());
+    let claim = driftwood_protocol::stream::Claim { attempt: 1, ..Default::default() };
+    let opening = Opening::Resumable { claim, request: Bytes::new() };
+    let user = board.connect(PROGRAM, Some(opening)).unwrap();
+    send(&mut board, A, USER, Frame::Ack(Offset(0)));
+    board.with(user, |stream| stream.write(b"last"));
+    received(&mut board, A);
+    board.hang_up(user);
+    let reset = on(USER, Frame::Reset(Failure::Unknown));
+    assert_eq!(received(&mut board, A), std::slice::from_ref(&reset));
+
+    attach(&mut board, B, 2, holding(USER, b""));
+    assert_eq!(received(&mut board, B)[1..], [on(USER, data(0, b"last")), reset]);
+    send(&mut board, B, USER, Frame::Release);
+    assert_eq!((board.connections(), received(&mut board, B)), (0, vec![]));
+}
+
+#[test]
 fn a_sealed_executor_is_cut_off_even_where_its_successor_never_came() {
     let (mut board, user) = with_user();
     board.allow(&[Boot(2)]);

@@ -174,7 +174,10 @@ impl Streams {
             }
             Arrival::Reset(key, Failure::Aborted) if self.is_unrouted(key) => self.sever(key),
             Arrival::Reset(key, _) if self.is_unrouted(key) => self.doubt(key),
-            Arrival::Reset(key, failure) => self.mark_dead(key, failure)?,
+            Arrival::Reset(key, failure) => {
+                self.release_lost_user(key, failure);
+                self.mark_dead(key, failure)?;
+            }
             Arrival::Connection { anchor, serial } => {
                 let id = self.count_connection(anchor, serial);
                 self.admit_connection(id, Dialogue::new());

@@ -281,6 +281,16 @@ impl Streams {
             && self.get(key).may_resume()
     }
 
+    /// An anchor keeps the last input of a user whose socket it has lost, until it hears that the journal has that.
+    pub(super) fn release_lost_user(&mut self, key: Key, failure: Failure) {
+        if matches!(failure, Failure::AnchorLost | Failure::Unknown)
+            && self.resumables.open.contains_key(&key)
+            && let Place::At(id) = self.get(key).place
+        {
+            self.final_frames.push_back((id, Frame::Release));
+        }
+    }
+
     /// The guest has just written `bytes`.
     pub(super) fn note_resumable_output(&mut self, key: Key, bytes: &[u8]) {
         let Some(it) = self.resumables.open.get_mut(&key) else { return };
