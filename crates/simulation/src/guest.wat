@@ -2,7 +2,7 @@
 ;; bytes among that. All that it observes goes into one hash, and all that it says is a record
 ;; stamped with that hash; guest.rs describes both. It has no recovery code.
 ;;
-;; Its writes block, unless it is given an environment. Then what a user's connection has no room for
+;; Its writes block, unless it has a variable beside its name. Then what a user's connection has no room for
 ;; waits in that slot's backlog, and the slot does nothing else until that is empty.
 ;;
 ;; In an upgrade its hash and its count of records go on in the new code. Its version is the size of its
@@ -332,7 +332,7 @@
     (call $write_all (i32.const 1) (i32.const 64) (i32.const 34))
     (call $write_all (local.get $fd) (i32.const 64) (i32.const 36))
     (drop (call $environ (i32.const 8) (i32.const 12)))
-    (if (i32.eqz (i32.load (i32.const 8))) (then (drop (call $set_flags (local.get $fd) (i32.const 0)))))
+    (if (i32.eq (i32.load (i32.const 8)) (i32.const 1)) (then (drop (call $set_flags (local.get $fd) (i32.const 0)))))
     (if (i32.le_s (local.get $count) (i32.const 0)) (then (return)))
     ;; A repeated handshake ends in "Driftwood-Resumed: 1", and its user has had the echo.
     (if (i64.ne (i64.load offset=8256 (local.get $count)) (i64.const 0x0a0d_0a0d_3120_3a64))
