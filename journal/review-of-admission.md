@@ -63,8 +63,8 @@ The page on scaling says that a user who resumes never waits, but the page on qu
 
 The review did not try a slow journal, a shortage of memory, an overloaded anchor, network partitions, TypeScript, compressed sockets, or voice over a raw connection. It did not measure the tick or any tail.
 
-## A fix that was taken back
+## A fix that was taken back, and returned
 
-The commit *Keep a resuming user's last input at the anchor until the program has it* mended the review's case of a resuming user who leaves, and is in the history. The anchor keeps a suspended stream that has unacknowledged input, and repeats that and the loss at each attach.
+The case of a resuming user who leaves [is mended](bugs/waiting-message-of-a-resuming-user-who-left-was-lost.md). The fix was first taken back, because seed 49 of `Resuming` stalled a user for 30 s with it: a call was reset seven times, its seventh attempt was repeated after a failover, and no eighth had come.
 
-With it, seed 49 of `Resuming` stalls a user for 30 s: a call is reset seven times, its seventh attempt is repeated after a failover, and no eighth comes. That was one of 240 seeds, against none without it. It may be an older fault that the new timing reaches, which has not been shown. The fix also queues a frame in `Host::apply`, so check that old journals replay alike before it returns.
+That stall has not been seen again. The tree that showed it was rebased away. The fix's own commit, 9af1a138, passes seeds 0 to 119, and seed 49 also without the commit before it that changed seeding. Later builds pass seeds 0 to 799. In those builds seed 49 has 25 faults in 32 s, and a call that uses up all its attempts. So the likely cause is back-off and failovers that add up to 30 s, which was not shown. The fix touches only users' streams, and the frame that it queues is neither stored nor sent by a replay.
