@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a replicated cluster on this machine for hours, and says whether everything in it levels off.
 
-One lab streams throughout. Others come and go, each with a new module and new programs. Nodes are killed, wiped
+All programs keep a history. One lab streams throughout. Others come and go, each with a new module and new programs. Nodes are killed, wiped
 and paused, and executors with new names join and leave. The first node of each role is only ever paused, because
 a restart would hide a leak. It exits with 1 if a promise is broken or anything keeps growing.
 """
@@ -92,6 +92,8 @@ class Soak:
         cluster = self.cluster()
         command = [self.args.binaries / "driftwood-lab", "run", self.args.workload, "--no-faults"]
         command += ["--api", ",".join(cluster["apis"]), "--app", app, "--duration", str(seconds), *flags]
+        # History must expire within the first quarter, or the store could not level off.
+        command += ["--history", f"{max(1, int(self.args.minutes / 8))}m"]
         environment = os.environ | {"DRIFTWOOD_TOKEN": cluster["token"]}
         log = self.directory / f"logs/{app}.txt"
         with log.open("w") as output:

@@ -51,9 +51,9 @@ pub struct Options {
     /// Deploy with `journal = "strict"`
     #[arg(long)]
     pub strict: bool,
-    /// Deploy with a `[history]`
-    #[arg(long)]
-    pub history: bool,
+    /// Deploy with a `[history]` that is kept for so long
+    #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "7d")]
+    pub history: Option<String>,
     /// Deploy with this `max_delay`, such as `0ms`
     #[arg(long, value_name = "TIME")]
     pub max_delay: Option<String>,
@@ -102,7 +102,7 @@ impl Default for Options {
             lang: None,
             module: None,
             strict: false,
-            history: false,
+            history: None,
             max_delay: None,
             never_retry_tools: false,
             anchors_may_die: false,
