@@ -31,14 +31,14 @@ The program's record, its spec and the fork that keeps the past go into one comm
 
 Its peers remember what it did after the moment. The first design had each anchor reset its older streams at the first attach, and the host journal that anchor's serials.
 **Instead the review reads them from the end of the abandoned past,** and the record carries them until the first checkpoint. The ordinary attach then resets the streams that the program no longer has, and announces the users whom the old life never admitted.
-Anchors needed no change, users who were only waiting are served, and the check of a replay against its witnesses still holds. The price is that a diverged program cannot be rewound, since its end cannot be replayed.
+Anchors needed no change, users who were only waiting are served, and the check of a replay against its witnesses still holds. A diverged program's end cannot be replayed, so its records are [only read](bugs/a-diverged-program-could-not-be-rewound.md).
 
 | Carried | Why |
 |---|---|
 | The last turn's number | No number is used twice. It passes through upgrades too. |
 | The parent's last 64 keys | The latest marks all earlier ones as in doubt. The others catch a first attempt, with an older tag, that a paused anchor delivers late. |
 | The last 64 names that were claimed twice | The same for resuming users. All names would be 256 KB, so for one window any other repeated claim is refused. |
-| The alarms that have fired | By a hash of the id. For a stretch that is not replayed, every alarm that was due counts as fired, so one that was cancelled there is lost. |
+| The alarms that have fired | By a hash of the id. The host [remembers them](bugs/a-rewind-lost-a-cancelled-alarm.md), so those in a stretch that is not replayed are known too. |
 
 ## What is left behind
 

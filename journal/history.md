@@ -25,7 +25,23 @@ Two things were nearly missed. The audit reads every named layer before a former
 And a damaged layer blocks those same waits until it is mended, which no holder can do for an old one. So a point that has lost its checkpoint stops naming it. Its turns are still listed, and are replayed from the point before.
 
 The simulation found two more in its first 80 seeds. Ages went by the leader's date, so a new leader whose clock was two hours ahead deleted a history. They now go by the cluster's clock, as lifetimes do.
-And the old code's spec was only in the leader's memory until its last segment was written, so a leader's death just after an upgrade made those turns unreadable. The point now says from which revision to make it again.
+And the old code's spec was only in the leader's memory until its last segment was written, so a leader's death just after an upgrade made those turns unreadable. It is now [saved with the new one](bugs/old-code-was-known-only-to-one-leader.md).
+
+## Thinning
+
+A record is written twice for each checkpoint, so it holds at most 64 points. At first the oldest went to make room, which ended a history after about 20 minutes of computing.
+
+| Option | Verdict |
+|---|---|
+| More points in the record | At 300 compressed bytes each, the 3,000 that fit into 1 GiB would make each checkpoint write 2 MB to ZooKeeper. |
+| Old points in records of their own, or in the store | The only way to keep both every turn and the bound of 30 s. Followers, backups, the scrub, keys and the one deleter would all have to page through them. Not built. |
+| Thin for `size` too | A reading would pass 30 s as soon as a few heaps filled `size`, which the author can raise. So the oldest point still goes for that, as the manifest promises. |
+| **Thin for the count** | Chosen. A slow turn is better than none. |
+
+The newest 24 points stay as they are. Of the rest, the two neighbours that are quickest to replay become one, and their segments are joined in the background. No point grows past an eighth of `keep` or of `size`.
+So with T of computing in a history, the slowest reading replays between T/40 and T/20. Points of different code cannot be joined, so after 64 upgrades or rewinds within `keep` the oldest still goes.
+
+A running program's second review used to replay the moment again, with the program stopped and a limit of two minutes. It now relies on the first.
 
 ## The index
 
@@ -60,11 +76,9 @@ Not measured: the CPU of an event (the aim is under 5%), stalls, and listing 10,
 
 ## What is left
 
-- A spec cannot be made again from a revision that the app has forgotten. If such a program is upgraded, and the leader dies before any segment has the old spec, the old code's turns are listed and cannot be read. Writing the spec to the store before the upgrade would close that.
-- A reading that diverges is not tried again on another executor.
 - The simulation once could not retire a key beside a long sleeper with a history. It did not recur, and was not explained.
 - After a failover or a move, each program reads its last minutes from the old log by itself, in the background. Programs of one heir share that only if they happen to checkpoint together.
 - A checkpoint costs two commits of the program's record instead of one, and a record with 64 points is about 60 KB before compression.
 - A fork's first point begins at its first checkpoint. A turn that it began before then is listed, and can be read only while recovery keeps its parent's past.
 - Turns from before a change of limits are listed under the new revision, back to the last checkpoint.
-- A segment is not read back, and is not scrubbed. Its loss shows when it is read, as a gap.
+- A segment is not read back, and is not scrubbed. Its loss shows when it is read, or at its point's next copy.

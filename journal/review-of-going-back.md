@@ -6,6 +6,8 @@ The machine was heavily overloaded, so no time here is a measurement. Most runs 
 
 ## What was found
 
+Both [the fork](bugs/the-fork-left-of-a-hung-program-had-no-way-back.md) and [the alarm](bugs/a-rewind-lost-a-cancelled-alarm.md) have since been fixed.
+
 **The fork that keeps a hung program's past cannot be forked or rewound.** It showed every time, in five tries, with and without `[history]`, and also with the default settings.
 
 1. Finish three turns, and let a fourth loop for long enough to be checkpointed. Five seconds did it with frequent checkpoints.

@@ -16,6 +16,8 @@ The agents were the Go and Python templates, and a Go guest that calls whatever 
 
 ## Bugs
 
+All three are fixed. [The second](bugs/one-lost-segment-hid-later-turns.md) and [the third](bugs/stop-left-checkpoints-beyond-a-historys-size.md) have files of their own.
+
 1. **Some partial bodies are shown as whole.** None of these turns has `incomplete`, and each case showed every time.
    - A `GET` that accepts `text/event-stream` keeps no turn open. Its call is shown with status 200, its whole duration and an empty `response`, and the events appear as raw input of a later turn.
    - Of a gzip answer with two members, only the first is shown: 10 bytes of 118,000. One whose header has a file name stays compressed.

@@ -264,6 +264,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Upgrades and forks
 
+- [A rewind lost an alarm that had been cancelled](a-rewind-lost-a-cancelled-alarm.md)
+- [The fork that a rewind left of a hung program had no way back](the-fork-left-of-a-hung-program-had-no-way-back.md)
+- [Old code's spec was known only to one leader](old-code-was-known-only-to-one-leader.md)
+- [One lost segment hid later turns](one-lost-segment-hid-later-turns.md)
+- [`stop` left checkpoints beyond a history's size](stop-left-checkpoints-beyond-a-historys-size.md)
+- [A history dropped turns that were within its `keep` and `size`](a-history-dropped-turns-within-its-keep-and-size.md)
+- [A diverged program could not be rewound](a-diverged-program-could-not-be-rewound.md)
+- [A reading that diverged was not tried on another executor](a-reading-was-not-tried-on-another-executor.md)
 - [An upgrade read the program's files again at each try, and never finished](upgrade-read-its-files-again-for-ever.md)
 - [An upgrade froze users for 15 s in an outage of the store](an-upgrade-froze-users-in-a-store-outage.md)
 - [A fork of a program that was being removed had no past](fork-of-a-removed-program-had-no-past.md)

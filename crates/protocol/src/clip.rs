@@ -7,7 +7,9 @@
 use crate::console::{Excerpt, TIMES_MAX};
 use crate::control::{Outcome, Report, Status};
 use crate::fork::{EFFECTS_LISTED_MAX, SentEffect};
-use crate::rewind::{ANCHORS_MAX, CARRIED_MAX, CHOICES_MAX, Carried, NotFound, Sighting};
+use crate::rewind::{
+    ANCHORS_MAX, CARRIED_MAX, CHOICES_MAX, Carried, FIRINGS_MAX, NotFound, Sighting,
+};
 use crate::stream::Summary;
 use crate::text::{excerpt, label};
 use crate::upgrade::NotUpgraded;
@@ -61,7 +63,7 @@ impl Clip for Carried {
     fn clip(&mut self) {
         self.serials.truncate(ANCHORS_MAX);
         self.late_names.truncate(CARRIED_MAX);
-        self.fired.truncate(CARRIED_MAX);
+        self.firings.last.truncate(FIRINGS_MAX);
         self.parents_calls.truncate(CARRIED_MAX);
         self.parents_calls.iter_mut().for_each(|key| *key = label(&key));
     }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::holding::Moment;
-use crate::{History, Layer};
+use crate::{Epoch, History, Layer, Tag};
 
 /// Why a checkpoint is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -168,6 +168,12 @@ impl KeepList {
         self.iter().flat_map(|it| &it.layers).filter(is_at_risk).copied().collect()
     }
 
+    /// The same for a program that has ended for good in this epoch, and so will never name another capture.
+    pub fn layers_to_spare_after(&self, last: Epoch) -> BTreeSet<Layer> {
+        let beyond_all = Layer { epoch: last.next(), serial: 0, tag: Tag::NONE, bytes: 0 };
+        self.iter().flat_map(|it| &it.layers).copied().chain([beyond_all]).collect()
+    }
+
     fn newest_saved(&self) -> Option<&Layer> {
         use Reason::{Fallback, Latest, Pinned, Rescue};
         self.kept_for(&[Latest, Fallback, Rescue, Pinned]).flat_map(|it| &it.layers).max()
@@ -183,7 +189,7 @@ mod tests {
     use super::Reason::*;
     use super::*;
     use crate::refuge::Refuge;
-    use crate::{Checkpoint, Epoch, Lineage, ProgramId, Tag, is_superseded};
+    use crate::{Checkpoint, Lineage, ProgramId, is_superseded};
 
     fn layer(serial: u64) -> Layer {
         Layer { epoch: Epoch(1), serial, tag: Tag(1 << 48), bytes: 1 }

@@ -245,14 +245,19 @@ impl History {
         self.kept().flat_map(|lineage| &lineage.checkpoint.layers)
     }
 
-    /// The other program whose layers must be kept for this one.
+    /// The pasts that must be kept for it. Only the fork that a rewind has left can have two.
+    pub fn parents(&self) -> impl Iterator<Item = &Parent> {
+        self.kept().filter_map(|lineage| lineage.parent.as_deref())
+    }
+
+    /// The first of those.
     pub fn parent(&self) -> Option<&Parent> {
-        self.kept().find_map(|lineage| lineage.parent.as_deref())
+        self.parents().next()
     }
 
     /// Every span that must be kept, a parent's included.
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
-        let inherited = self.parent().into_iter().flat_map(Parent::all_spans);
+        let inherited = self.parents().flat_map(Parent::all_spans);
         inherited.chain(self.kept().flat_map(|lineage| &lineage.spans))
     }
 

@@ -167,6 +167,8 @@ pub struct Copying {
     pub spec: Option<Arc<Spec>>,
     /// The segments that it is to replace, in order.
     pub merged: Vec<Segment>,
+    /// The earlier ones of its point. Like those, each is reported if it turns out to be lost.
+    pub checked: Vec<Segment>,
     /// Closed spans that hold the new chunks.
     pub spans: Vec<Span>,
     /// The first of those.

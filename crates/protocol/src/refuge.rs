@@ -41,6 +41,13 @@ impl History {
         }
     }
 
+    /// The lineage that has the start of the last turn, if the latest begins after that.
+    pub fn start_of_turn(&self) -> Option<&Lineage> {
+        let has_it = |it: &&Lineage| Some(it.checkpoint.chunks) <= self.turn_began_after;
+        let refuge = self.refuge.as_ref().filter(|it| it.old_code.is_none());
+        self.fallback.as_ref().filter(has_it).or(refuge.map(|it| &it.lineage))
+    }
+
     /// The lineage has been `displaced` as the fallback, and its log has no record of it before `watermark`.
     pub fn keep_start_of_turn(&mut self, mut displaced: Lineage, watermark: Position) {
         let waited_after = self.turn_began_after.unwrap_or(u64::MAX);

@@ -24,6 +24,8 @@ use crate::{Boot, Checkpoint, History, Lineage, Position, Spec};
 pub const CHOICES_MAX: usize = 8;
 /// The most anchors in what is [`Carried`].
 pub const ANCHORS_MAX: usize = 4_096;
+/// The most alarms whose [`Firings`] are remembered.
+pub const FIRINGS_MAX: usize = 1_024;
 /// The most items in each of its other lists.
 pub const CARRIED_MAX: usize = 64;
 
@@ -59,12 +61,27 @@ pub struct Review {
     pub old_code: Option<Arc<Spec>>,
     /// An open span is the asked executor's own, which ends it where its log is durable.
     pub history: History,
-    /// Set if `[history]` keeps more than that, and a turn is named.
+    /// Set if a turn is named, and `[history]` keeps more than that or the program has diverged.
     pub past: Option<Past>,
     /// With none, it is the start of a last, unfinished turn that had one input.
     pub before: Option<Before>,
     /// Whether the program has ended against its will.
     pub has_failed: bool,
+    /// Whether its journal cannot be replayed to the end.
+    pub has_diverged: bool,
+    /// What the moment is wanted for.
+    pub purpose: Purpose,
+}
+
+/// Why a [`Review`] is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It may begin among turns that a rewind has left behind.
+    Fork,
+    /// The first review for one.
+    Rewind,
+    /// The second, for which the program has been stopped. The first has shown that the moment can be reached.
+    RewindAgain,
 }
 
 /// One way to replay a part of a program's life.
@@ -215,10 +232,51 @@ pub struct Carried {
     pub late_names: Vec<[u8; 16]>,
     /// For so long, a user's repeated request may be one that it has carried out.
     pub doubt_ms: u64,
-    /// For alarms that have fired since the moment, a hash of the id and the date of the last firing.
-    pub fired: Vec<(u64, u64)>,
-    /// Any other alarm that was due by this date may have fired too.
-    pub fired_until_ms: u64,
+    /// Its alarms that have fired, before the moment or since.
+    #[serde(default)]
+    pub firings: Firings,
+}
+
+/// When each of a program's alarms has last fired. A rewind thus tells those that have from those that were
+/// cancelled, without a replay of all that lies between.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Firings {
+    /// A hash of each id and the date, in the order of the firings.
+    pub last: Vec<(u64, u64)>,
+    /// The latest date of those that have made room. Any alarm that was due by then may have fired.
+    pub forgotten_ms: u64,
+}
+
+impl Firings {
+    /// One firing.
+    pub fn of(alarm: u64, at_ms: u64) -> Self {
+        Self { last: vec![(alarm, at_ms)], forgotten_ms: 0 }
+    }
+
+    /// Adds `later` ones.
+    pub fn extend(&mut self, later: &Self) {
+        for &(alarm, at_ms) in &later.last {
+            self.last.retain(|it| it.0 != alarm);
+            self.last.push((alarm, at_ms));
+        }
+        let forgotten = self.last.drain(..self.last.len().saturating_sub(FIRINGS_MAX));
+        let before = self.forgotten_ms.max(later.forgotten_ms);
+        self.forgotten_ms = forgotten.map(|it| it.1).fold(before, u64::max);
+    }
+
+    /// Those that have been added to what it was `earlier`.
+    #[must_use]
+    pub fn since(&self, earlier: &Self) -> Self {
+        let last = self.last.iter().filter(|it| !earlier.last.contains(it)).copied().collect();
+        let has_forgotten = self.forgotten_ms > earlier.forgotten_ms;
+        Self { last, forgotten_ms: if has_forgotten { self.forgotten_ms } else { 0 } }
+    }
+
+    /// The date up to which this alarm counts as fired, or 0.
+    pub fn fired_until_ms(&self, alarm: u64) -> u64 {
+        let last = self.last.iter().find(|it| it.0 == alarm);
+        last.map_or(0, |it| it.1).max(self.forgotten_ms)
+    }
 }
 
 /// What a worker has seen of a program in the replay of one [`Period`].
@@ -248,7 +306,9 @@ pub struct Sighting {
     pub issued_effects: u64,
     /// The last date that it knew.
     pub wall_ms: u64,
-    /// Its firings are counted as its effects are.
+    /// The anchor through which it would have made its next effect.
+    pub route: Option<Boot>,
+    /// As of the end.
     pub carried: Carried,
 }
 

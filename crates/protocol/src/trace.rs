@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Boot;
 use crate::copy::Encoded;
 use crate::past::Place;
 use crate::turn::{Cause, TurnNumber};
@@ -222,6 +223,57 @@ pub struct Poll {
     pub offset: usize,
 }
 
+/// Which executor a [`Poll`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reader {
+    /// The best for the program.
+    Any,
+    /// The one that has begun the reading, while that is up.
+    Same(Boot),
+    /// Another, if there is one.
+    Not(Boot),
+}
+
+/// The asker's side of one question. It holds nothing that its `poll` and its `reader` do not, until the answer comes.
+pub struct Reading {
+    /// What to send next. Its number is odd once a replay has diverged.
+    pub poll: Poll,
+    /// And to whom.
+    pub reader: Reader,
+    answer: Vec<u8>,
+}
+
+impl Reading {
+    /// `random` becomes its number.
+    pub fn new(question: Question, random: u64) -> Self {
+        let poll = Poll { reading: random & !1, question, offset: 0 };
+        Self { poll, reader: Reader::Any, answer: Vec::new() }
+    }
+
+    /// Returns the answer, once that is whole. A replay that diverges is tried on one more executor.
+    pub fn handle_reply(&mut self, from: Boot, reply: Polled) -> Option<Result<Findings, Unread>> {
+        self.reader = Reader::Same(from);
+        match reply {
+            Polled::Working { .. } => return None,
+            Polled::Unknown => self.reader = Reader::Any,
+            Polled::Piece { piece, is_last } => {
+                self.answer.extend(piece.0);
+                self.poll.offset = self.answer.len();
+                let malformed = || Err(Unread::Unavailable("the answer is malformed".into()));
+                match is_last.then(|| Findings::decode(&self.answer).unwrap_or_else(malformed))? {
+                    Err(Unread::Diverged(_)) if self.poll.reading & 1 == 0 => {
+                        (self.reader, self.poll.reading) =
+                            (Reader::Not(from), self.poll.reading | 1);
+                    }
+                    answer => return Some(answer),
+                }
+            }
+        }
+        (self.poll.offset, self.answer) = (0, Vec::new());
+        None
+    }
+}
+
 /// The reply to a [`Poll`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -264,7 +316,25 @@ pub enum Unread {
     /// It is gone.
     #[error("{0}")]
     Lost(String),
+    /// Its replay has not done what the journal says. A faulty processor may be to blame.
+    #[error("{0}")]
+    Diverged(String),
     /// It may be read later.
     #[error("{0}")]
     Unavailable(String),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reading_that_diverges_is_tried_on_one_other_executor() {
+        let diverged = Err(Unread::Diverged("a bit flipped".into()));
+        let reply = Polled::Piece { piece: Encoded(Findings::encode(&diverged)), is_last: true };
+        let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
+        assert_eq!(reading.handle_reply(Boot(1), reply.clone()), None);
+        assert_eq!((reading.reader, reading.poll.offset), (Reader::Not(Boot(1)), 0));
+        assert_eq!(reading.handle_reply(Boot(2), reply), Some(diverged));
+    }
 }

@@ -89,6 +89,8 @@ pub(crate) enum Record<'a> {
     RemoveAlarm {
         id: &'a str,
     },
+    /// Alarms have fired, here or in the old code. These are their [`Firings`](driftwood_protocol::rewind::Firings), encoded.
+    Fired(&'a [u8]),
     /// What new code keeps of the old apart from its streams, encoded.
     Predecessor(&'a [u8]),
     /// A piece of level 1's `/tmp`, encoded. New code gets them all before it first runs.
@@ -181,6 +183,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Stored::SetAlarm { id, due_ms, path, cron }
             }
             Self::RemoveAlarm { id } => Stored::RemoveAlarm { id },
+            Self::Fired(bytes) => Stored::Fired(bytes),
             Self::Predecessor(bytes) => Stored::Predecessor(bytes),
             Self::Files { piece, more } => Stored::Files { piece, more },
         }
@@ -245,6 +248,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::LastAttempts(rules) => return Ok(Self::LastAttempts(rules)),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
+            Stored::Fired(bytes) => return Ok(Self::Fired(bytes)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),
             Stored::Files { piece, more } => return Ok(Self::Files { piece, more }),
             Stored::Turn(turn) => return Ok(Self::Turn(Mark::Turn(Convert::load(turn)?))),

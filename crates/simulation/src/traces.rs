@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use driftwood_controller::view::RefusalKind::Pending;
 use driftwood_controller::{Answer, Command, Handle};
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::trace::{Findings, Listing, Poll, Polled, Question, Selection, Unread};
+use driftwood_protocol::trace::{
+    Findings, Listing, Poll, Question, Reader, Reading, Selection, Unread,
+};
 use driftwood_protocol::turn::TurnNumber;
 
 use crate::guest::{Kind, Record};
@@ -14,8 +15,6 @@ use crate::world::{chance, now, sleep, tally, violate};
 
 /// A program with more has only this many read, since each is a replay.
 const TURNS_READ_MAX: usize = 40;
-/// The revisions of an app that a cluster remembers.
-const REVISIONS_KEPT: u64 = 10;
 /// A last checkpoint, `keep`, and a round of housekeeping.
 const EXPIRED_WITHIN: Duration = Duration::from_secs(700);
 
@@ -47,7 +46,7 @@ pub async fn keep_reading(operator: Operator) {
             let Some((name, _)) = operator.any_program() else { continue };
             let question = Question::Turn(TurnNumber(chance::within(1..30)));
             let poll = Poll { reading: chance::bits(), question, offset: 0 };
-            operator.attempt(Command::ReadPast(name, poll, None)).await;
+            operator.attempt(Command::ReadPast(name, poll, Reader::Any)).await;
         }
     };
     operator.faults_over.run_until_cancelled(read).await;
@@ -90,10 +89,6 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
     if let Some(gap) = gaps.first().filter(|_| must_be_whole) {
         violate(format!("lost history: {name} lacks {gap:?}"));
     }
-    // A replay may diverge on a faulty processor, and is not tried again on another.
-    let must_be_whole = must_be_whole && !operator.cluster.history().has_faulty_processor;
-    let newest = turns.iter().filter_map(|it| it.revision).max();
-    let is_forgotten = |it: Option<u64>| it.map(|it| it + REVISIONS_KEPT) <= newest;
     let mut reads_all = turns.len() <= TURNS_READ_MAX;
     while turns.len() > TURNS_READ_MAX {
         turns.swap_remove(usize::try_from(chance::within(0..turns.len() as u64)).unwrap_or(0));
@@ -102,10 +97,11 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
     for turn in turns {
         let transcript = match ask(operator, name, Question::Turn(turn.number)).await {
             Ok(Findings::Turn(_, transcript)) => transcript,
-            // See docs/known-issues.md.
-            Err(Unread::Lost(why))
-                if why.contains("the settings") && is_forgotten(turn.revision) =>
+            // What such a processor has computed, no other repeats.
+            Err(Unread::Diverged(_))
+                if operator.cluster.history().subject(program).has_run_on_faulty_processor =>
             {
+                tally("turns that a faulty processor has spoilt");
                 reads_all = false;
                 continue;
             }
@@ -167,24 +163,15 @@ async fn list(operator: &Operator, name: &str) -> Listing {
 
 async fn ask(operator: &Operator, name: &str, question: Question) -> Result<Findings, Unread> {
     let read = async |leader: Handle| {
-        let mut poll = Poll { reading: chance::bits(), question: question.clone(), offset: 0 };
-        let (mut executor, mut bytes) = (None, Vec::new());
+        let mut reading = Reading::new(question.clone(), chance::bits());
         loop {
-            let command = Command::ReadPast(name.to_owned(), poll.clone(), executor);
+            let command = Command::ReadPast(name.to_owned(), reading.poll.clone(), reading.reader);
             let Answer::PastRead(reader, polled) = leader.command(command).await? else {
                 unreachable!("nothing else answers a poll");
             };
-            match polled {
-                Polled::Working { .. } => {}
-                Polled::Unknown => return Err(Pending.because("the reading is forgotten")),
-                Polled::Piece { piece, is_last } => {
-                    bytes.extend(piece.0);
-                    if is_last {
-                        return Ok(Findings::decode(&bytes).expect("it is well formed"));
-                    }
-                }
+            if let Some(answer) = reading.handle_reply(reader, polled) {
+                return Ok(answer);
             }
-            (executor, poll.offset) = (Some(reader), bytes.len());
         }
     };
     operator.retry("read a trace", read).await

@@ -1,6 +1,7 @@
 //! What a backup holds. All but [`Page`] is a stored format: `tests/fixtures` has samples.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_protocol::control::{Access, Outcome};
@@ -68,6 +69,9 @@ pub struct SavedProgram {
     pub spec: Spec,
     pub record: ProgramRecord,
     pub access: Option<Access>,
+    /// Those of the spans in its archive. From level 4 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_specs: Vec<Arc<Spec>>,
 }
 
 /// Some programs, in the order of their ids.
@@ -127,7 +131,7 @@ impl SavedProgram {
     /// What other programs may need too: its module, and a fork's parent's layers.
     pub fn shared_objects(&self) -> impl Iterator<Item = Wanted> {
         let may_run = !matches!(self.record.outcome, Some(Outcome::Exited(_) | Outcome::Stopped));
-        let inherited = self.record.history.parent().into_iter().flat_map(|parent| {
+        let inherited = self.record.history.parents().flat_map(|parent| {
             let layers = parent.checkpoint.layers.iter().map(|it| (it.key(parent.id), it.bytes));
             let segments = parent.segments.iter().map(|it| (it.key(parent.id), it.bytes));
             layers.chain(segments).map(|(key, bytes)| Wanted::Layer(key, bytes))

@@ -177,6 +177,7 @@ mod tests {
             spec: Spec { id: ProgramId(id), egress, ..Spec::default() },
             record,
             access: None,
+            former_specs: Vec::new(),
         }
     }
 

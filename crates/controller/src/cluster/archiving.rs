@@ -12,14 +12,14 @@ use driftwood_protocol::control::{Order, millis};
 use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
 use driftwood_protocol::trace::Unread;
 use driftwood_protocol::turn::TurnNumber;
-use driftwood_protocol::{Boot, KeyId, Lineage, Position, ProgramId, Spec};
+use driftwood_protocol::{Boot, History, KeyId, Lineage, Position, ProgramId, Spec};
 use rand::Rng;
 
 use super::Cluster;
 use super::fleet::Program;
 use super::names::Names;
 use super::policies::recovery;
-use crate::records::{Archive, Key};
+use crate::records::{Archive, Key, to_json};
 use crate::view::{Problem, ProblemKind};
 
 const REVIEWS_PER_TICK: usize = 256;
@@ -33,6 +33,8 @@ const DOUBLINGS_MAX: u32 = 5;
 const FAILURES_TO_REPORT: u32 = 3;
 /// The sweep goes on only while fewer segments than this are being written.
 const RENEWALS_AT_ONCE: usize = 64;
+/// A program's former specs share a record with its own, which must fit into one commit.
+const FORMER_SPECS_BYTES_MAX: usize = 384 << 10;
 
 #[derive(Default)]
 pub struct Archiving {
@@ -51,8 +53,6 @@ pub struct Archiving {
 struct Work {
     /// Who is writing it, and since when.
     under_way: Option<(Boot, Duration, Copying)>,
-    /// Those that it has had since its last segment.
-    old_specs: Vec<Arc<Spec>>,
     failures: u32,
     /// Who has failed last, and why.
     failure: Option<(Boot, String)>,
@@ -64,10 +64,6 @@ impl Archiving {
         self.due_at.remove(&id).inspect(|before| _ = self.due.remove(&(*before, id)));
         self.due_at.extend(at.map(|at| (id, at)));
         self.due.extend(at.map(|at| (at, id)));
-    }
-
-    pub fn old_specs(&self, id: ProgramId) -> &[Arc<Spec>] {
-        self.work.get(&id).map_or(&[], |it| &it.old_specs)
     }
 }
 
@@ -115,15 +111,10 @@ impl Cluster {
         let Some(program) = self.fleet.program(id).filter(|it| it.spec.history.is_some()) else {
             return;
         };
-        let (spec, latest) = (program.spec.clone(), program.record.history.latest.clone());
-        self.archive(id, latest, None);
-        // The next leader will not have that in memory.
-        let code = self.apps.old_code(&spec, false);
-        self.change_archive(id, |it, _| it.note_old_code(&spec.uid, code.as_ref()));
+        self.archive(id, program.record.history.latest.clone(), None);
         self.change_archive(id, |it, _| {
             left_behind_from.into_iter().for_each(|n| it.leave_behind(n))
         });
-        self.archiving.work.entry(id).or_default().old_specs.push(spec);
         self.review_archive_soon(id);
     }
 
@@ -162,6 +153,10 @@ impl Cluster {
         self.review_archive(id);
     }
 
+    pub(super) fn handle_segment_lost(&mut self, id: ProgramId, serial: u64) {
+        self.change_archive(id, |it, _| it.handle_lost_segment(serial));
+    }
+
     /// Every change to an archive goes through here. One that is no change costs no commit.
     pub(super) fn change_archive(
         &mut self,
@@ -176,7 +171,10 @@ impl Cluster {
         }
         let (before, after) = (old.modules(), new.modules());
         tracing::debug!(program = %id, archive = ?new);
-        self.fleet.change(id, |it| it.record.archive = new);
+        self.fleet.change(id, |it| {
+            it.record.archive = new;
+            it.drop_copied_specs();
+        });
         self.unsaved.routinely(Key::Program(id));
         self.archiving.review_at(id, Some(self.now));
         after.difference(&before).for_each(|it| self.apps.keep_module(it));
@@ -255,7 +253,11 @@ impl Cluster {
 
     fn review_archive(&mut self, id: ProgramId) {
         let (now_ms, has_damage) = (self.clock_ms(), self.forget_lost_points(id));
-        self.change_archive(id, |it, of| it.trim(of.spec.history, &of.record.history, now_ms));
+        self.change_archive(id, |it, of| {
+            let nothing = History::default();
+            let recovery = if of.keeps_history() { &of.record.history } else { &nothing };
+            it.trim(of.spec.history, recovery, now_ms);
+        });
         let since_ms = self.fleet.program(id).and_then(|it| it.record.archive.uncopied_since_ms());
         let waited = since_ms.map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
         // A new leader tries for itself first.
@@ -334,6 +336,24 @@ impl Cluster {
             }
         }
         !damage.is_empty()
+    }
+}
+
+impl Program {
+    /// It has been given another spec. Only a segment will have the `old` one, and the leader may die before that.
+    pub(super) fn keep_former_spec(&mut self, old: &Arc<Spec>) {
+        if old.uid != self.spec.uid && self.record.archive.awaits_copy_of(&old.uid) {
+            self.former_specs.push(old.clone());
+        }
+        while to_json(&self.former_specs).len() > FORMER_SPECS_BYTES_MAX {
+            self.former_specs.remove(0);
+        }
+    }
+
+    fn drop_copied_specs(&mut self) {
+        let count = self.former_specs.len();
+        self.former_specs.retain(|it| self.record.archive.awaits_copy_of(&it.uid));
+        self.is_spec_dirty |= self.former_specs.len() < count;
     }
 }
 

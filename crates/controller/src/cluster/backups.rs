@@ -151,7 +151,8 @@ impl Cluster {
             saved.into_iter().chain(reported).for_each(|it| record.history.narrow(it));
         }
         let access = self.accesses.wanted().get(&program.id()).cloned();
-        Some(SavedProgram { spec: Spec::clone(&program.spec), record, access })
+        let former_specs = program.former_specs.clone();
+        Some(SavedProgram { spec: Spec::clone(&program.spec), record, access, former_specs })
     }
 
     pub(crate) fn backup_catalog(&self, backup: &str) -> Result<Catalog, Refusal> {

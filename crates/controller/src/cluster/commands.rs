@@ -13,7 +13,7 @@ use driftwood_protocol::control::{Binding, Order, Secret};
 use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
-use driftwood_protocol::trace::{Poll, Polled};
+use driftwood_protocol::trace::{Poll, Polled, Reader};
 use driftwood_protocol::turn::Turn;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
@@ -99,7 +99,7 @@ pub enum Command {
     /// List the program's connections and effects.
     ListStreams(String),
     /// Ask about the program's past, on the executor that has begun with that, if one has.
-    ReadPast(String, Poll, Option<Boot>),
+    ReadPast(String, Poll, Reader),
     /// Have the program's host carry out a request of `driftwood cp`.
     Copy(String, Encoded),
     /// Carry out a command that names a program, unless that name is no longer this program's.
@@ -295,7 +295,7 @@ impl Cluster {
                 Ok(Goal::Console(id, from))
             }
             Command::Copy(name, work) => self.copy(request, &name, work),
-            Command::ReadPast(name, poll, begun) => self.read_past(request, &name, poll, begun),
+            Command::ReadPast(name, poll, reader) => self.read_past(request, &name, poll, reader),
             Command::ListStreams(name) => {
                 let order = |program| Order::ListStreams { request: request.0, program };
                 self.ask_owner(&name, order).map(Goal::Streams)

@@ -129,11 +129,11 @@ impl Follower {
             Record::Failover(number, record) => self.replace_failover(number, record),
             Record::Program(id, found) => {
                 let found = found.map(|it| {
-                    let (spec, own) = *it;
-                    Program::found(
-                        spec,
-                        self.failovers.later_than(id, &own).cloned().unwrap_or(own),
-                    )
+                    let (spec, own, former_specs) = *it;
+                    let record = self.failovers.later_than(id, &own).cloned().unwrap_or(own);
+                    let mut program = Program::found(spec, record);
+                    program.former_specs = former_specs;
+                    program
                 });
                 self.replace_program(id, found)
             }
@@ -162,7 +162,8 @@ impl Follower {
             if let Some(known) = self.parked.get(&id).or_else(|| self.cluster.fleet.program(id))
                 && let Some(later) = self.failovers.later_than(id, &known.record)
             {
-                let program = Program::found(Spec::clone(&known.spec), later.clone());
+                let mut program = Program::found(Spec::clone(&known.spec), later.clone());
+                program.former_specs.clone_from(&known.former_specs);
                 self.replace_program(id, Some(program));
             }
         }

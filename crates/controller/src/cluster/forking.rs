@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_protocol::audit::Subject;
-use driftwood_protocol::rewind::{Found, NotFound};
+use driftwood_protocol::rewind::{Found, NotFound, Purpose};
 use driftwood_protocol::{Boot, Position, ProgramId, Spec};
 use rand::Rng;
 
@@ -38,8 +38,8 @@ impl Cluster {
             }
             Source::Owner(_) => self.locate_once_proved(parent.incarnation(), question),
             Source::Review(_) => {
-                pending
-                    .handle_asked(self.ask_for_review(parent.incarnation(), pending.fork.before)?);
+                let (of, before) = (parent.incarnation(), pending.fork.before);
+                pending.handle_asked(self.ask_for_review(of, before, Purpose::Fork)?);
             }
             Source::NotYet => {}
         }
@@ -126,7 +126,8 @@ impl Cluster {
     /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.
     pub(super) fn release_parent(&mut self, id: ProgramId) {
         let records = self.fleet.program(id).into_iter().flat_map(Program::records);
-        let still_named = Vec::from_iter(records.filter_map(|it| Some(it.history.parent()?.id)));
+        let still_named =
+            Vec::from_iter(records.flat_map(|it| it.history.parents()).map(|it| it.id));
         for parent in self.forks.remove(id, &still_named) {
             self.housekeeping.collect_soon(parent, self.now);
             self.audit.reconsider(Subject::Program(parent), self.now);

@@ -13,7 +13,7 @@ pub struct Forks(BTreeMap<ProgramId, BTreeSet<ProgramId>>);
 
 impl Forks {
     pub fn add(&mut self, id: ProgramId, record: &ProgramRecord) {
-        if let Some(parent) = record.history.parent() {
+        for parent in record.history.parents() {
             self.0.entry(parent.id).or_default().insert(id);
         }
     }

@@ -303,8 +303,12 @@ impl Housekeeping {
                 Some(it) if it.has_ended() && list.is_empty() => {
                     return Some(Job::Collect(id, Layers::All));
                 }
-                Some(Program { saved: Some(saved), .. }) => {
-                    let (layers, segments) = (list.layers_to_spare(), list.segments().clone());
+                Some(it @ Program { saved: Some(saved), .. }) => {
+                    let layers = match it.has_ended() && !it.keeps_history() {
+                        true => list.layers_to_spare_after(saved.epoch),
+                        false => list.layers_to_spare(),
+                    };
+                    let segments = list.segments().clone();
                     let which = match saved.archive.next_serial() {
                         0 => Layers::Superseded(layers),
                         below => Layers::AndSegments { layers, segments, below },

@@ -20,7 +20,7 @@ pub fn list(id: ProgramId, fleet: &Fleet, forks: &Forks) -> KeepList {
     }
     for program in fleet.program(id).into_iter().chain(fleet.each(forks.of(id))) {
         let parents =
-            program.records().filter_map(|it| it.history.parent().filter(|it| it.id == id));
+            program.records().flat_map(|it| it.history.parents()).filter(|it| it.id == id);
         parents.flat_map(|it| &it.segments).for_each(|it| list.add_segment(it.key(id)));
     }
     fleet.program(id).inspect(|it| pin_archives(&mut list, it));

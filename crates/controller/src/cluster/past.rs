@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftwood_protocol::control::Order;
 use driftwood_protocol::past::{Past, Point};
-use driftwood_protocol::trace::{Poll, Polled};
+use driftwood_protocol::trace::{Poll, Polled, Reader};
 use driftwood_protocol::{Boot, History, Lineage, Spec};
 
 use super::fleet::Program;
@@ -66,11 +66,14 @@ impl Cluster {
     /// A fork that keeps what a rewind has left behind may never have run, and then has only its parent's turns.
     fn inherited_past(&self, Program { spec, record, .. }: &Program) -> Option<Past> {
         let latest = &record.history.latest;
-        let parent =
+        let last =
             latest.parent.as_ref().filter(|_| record.is_left_behind && latest.spans.is_empty())?;
-        let spec = Arc::new(parent.spec(spec));
-        let points = vec![Point { lineage: parent.lineage(), ..self.point_of(&spec) }];
-        Some(Past { program: spec.id, points, specs: vec![spec] })
+        let own = Arc::new(last.spec(spec));
+        let same = record.history.parents().filter(|it| it.spec(spec).uid == own.uid);
+        let mut points =
+            Vec::from_iter(same.map(|it| Point { lineage: it.lineage(), ..self.point_of(&own) }));
+        points.reverse();
+        Some(Past { program: own.id, points, specs: vec![own] })
     }
 
     /// One with no records yet.
@@ -82,34 +85,35 @@ impl Cluster {
 
     /// Those of its past that the leader knows.
     pub(super) fn specs_of(&self, program: &Program) -> Vec<Arc<Spec>> {
-        let Program { spec, record, .. } = program;
-        let refuge = record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        let codes = spec.predecessor.iter().zip(refuge).chain(record.archive.old_codes());
-        let remade = codes.filter_map(|(uid, code)| {
-            let successor = Spec { predecessor: Some(uid.clone()), ..Spec::clone(spec) };
-            self.apps.before_upgrade(&successor, code).map(Arc::new)
-        });
-        let remembered = self.archiving.old_specs(program.id()).iter().cloned();
-        [spec.clone()].into_iter().chain(remembered).chain(remade).collect()
+        let Program { spec, record, former_specs, .. } = program;
+        let old_code = record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        let remade = old_code.and_then(|it| self.apps.before_upgrade(spec, it)).map(Arc::new);
+        [spec].into_iter().chain(former_specs).cloned().chain(remade).collect()
     }
 
     pub(super) fn is_responsive(&self, executor: Boot) -> bool {
         self.fleet.executor(executor).is_some_and(|it| it.presence.is_responsive())
     }
 
-    /// A poll goes to the executor that has `begun` the reading, and the first to the one that has the latest records.
+    /// The first poll of a reading goes to the executor that has the latest records.
     pub(super) fn read_past(
         &mut self,
         request: RequestId,
         name: &str,
         poll: Poll,
-        begun: Option<Boot>,
+        reader: Reader,
     ) -> Result<Goal, Refusal> {
         let program = self.named_program(name)?;
         let writer = program.record.history.latest.spans.last().map(|it| it.log);
-        let reader = match begun.into_iter().chain(writer).find(|it| self.is_responsive(*it)) {
+        let (wanted, avoid) = match reader {
+            Reader::Any => ([None, writer], None),
+            Reader::Same(begun) => ([Some(begun), writer], None),
+            Reader::Not(avoid) => ([None, None], Some(avoid)),
+        };
+        let place = || self.place(&recovery::reader(program, avoid));
+        let reader = match wanted.into_iter().flatten().find(|it| self.is_responsive(*it)) {
             Some(reader) => reader,
-            None => self.place(&recovery::reader(program, None)).map_err(|why| {
+            None => place().or_else(|why| avoid.ok_or(why)).map_err(|why| {
                 Unavailable.because(format!("no executor can read the past of `{name}`: {why}"))
             })?,
         };

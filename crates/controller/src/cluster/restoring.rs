@@ -167,8 +167,10 @@ impl Cluster {
         Err(Pending.because(format!("an earlier `{name}` is being removed")))
     }
 
-    fn restore_program(&mut self, SavedProgram { spec, record, access }: SavedProgram) {
+    fn restore_program(&mut self, saved: SavedProgram) {
+        let SavedProgram { spec, record, access, former_specs } = saved;
         let (id, mut program) = (spec.id, Program::new(spec, record));
+        program.former_specs = former_specs;
         program.record.standbys.clear();
         if program.has_past() {
             let epoch = program.record.epoch;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftwood_protocol::control::{Incarnation, Order, Outcome};
 use driftwood_protocol::fork::Rescue;
-use driftwood_protocol::rewind::{Before, Found, NotFound, Period, Review};
+use driftwood_protocol::rewind::{Before, Found, NotFound, Period, Purpose, Review};
 use driftwood_protocol::{Boot, History, Position};
 use rand::Rng;
 
@@ -88,13 +88,11 @@ impl Program {
     /// Why nothing can be made of its past, if that is so.
     pub fn why_no_past(&self) -> Option<&'static str> {
         let inherited = self.record.history.parent().map_or(0, |it| it.forks.len());
-        match self.record.outcome {
-            _ if !self.has_past() => Some("it has ended"),
-            Some(Outcome::Diverged(_)) => Some("its past cannot be replayed"),
-            _ if inherited >= GENERATIONS_MAX => Some(
-                "it comes from too many forks and rewinds in a row, of which none had a checkpoint",
-            ),
-            _ => None,
+        let why_not =
+            "it comes from too many forks and rewinds in a row, of which none had a checkpoint";
+        match self.has_past() {
+            true => (inherited >= GENERATIONS_MAX).then_some(why_not),
+            false => Some("it has ended"),
         }
     }
 
@@ -111,6 +109,7 @@ impl Cluster {
         &mut self,
         of: Incarnation,
         before: Option<Before>,
+        purpose: Purpose,
     ) -> Result<Question, Refusal> {
         let number = self.leader.rng.random();
         let program = self.surviving(of.program)?;
@@ -124,10 +123,8 @@ impl Cluster {
         };
         let session = self.fleet.executor(executor).and_then(|it| it.presence.session);
         let had_owner = program.record.owner().is_some();
-        self.order(
-            executor,
-            Order::Review(number, Box::new(self.review(program, history, before))),
-        );
+        let review = Review { purpose, ..self.review(program, history, before) };
+        self.order(executor, Order::Review(number, Box::new(review)));
         Ok(Question { number, of, executor, had_owner, session })
     }
 
@@ -159,9 +156,11 @@ impl Cluster {
         let old_code = old_code.and_then(|old| self.apps.before_upgrade(&program.spec, old));
         let old_code = old_code.filter(|it| self.may_use_module(&it.module)).map(Arc::new);
         let has_failed = program.record.outcome.is_some();
-        let has_archive = program.record.archive.points().next().is_some();
+        let has_diverged = matches!(program.record.outcome, Some(Outcome::Diverged(_)));
+        let needs_index = has_diverged || program.record.archive.points().next().is_some();
         let past =
-            (has_archive && matches!(before, Some(Before::Turn(_)))).then(|| self.past_of(program));
-        Review { spec: program.spec.clone(), old_code, history, past, before, has_failed }
+            (needs_index && matches!(before, Some(Before::Turn(_)))).then(|| self.past_of(program));
+        let (spec, purpose) = (program.spec.clone(), Purpose::Rewind);
+        Review { spec, old_code, history, past, before, has_failed, has_diverged, purpose }
     }
 }

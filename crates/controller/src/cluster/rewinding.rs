@@ -5,6 +5,7 @@ use std::sync::Arc;
 use driftwood_protocol::control::Outcome;
 use driftwood_protocol::fork::{Parent, Rescue};
 use driftwood_protocol::permit::Hold;
+use driftwood_protocol::refuge::Refuge;
 use driftwood_protocol::rewind::{Found, Period};
 use driftwood_protocol::{History, Lineage, ProgramId, Spec};
 
@@ -46,8 +47,8 @@ impl Cluster {
         }
         let why = match self.rewinds.poll(program, request, &self.fleet, self.now)? {
             Step::Wait(why) => why,
-            Step::Review => {
-                let asked = self.ask_for_review(program.incarnation(), how.before);
+            Step::Review(purpose) => {
+                let asked = self.ask_for_review(program.incarnation(), how.before, purpose);
                 self.rewinds.handle_asked(id, asked.map_err(|it| Pending.because(it.error))?);
                 "its past is being replayed"
             }
@@ -135,7 +136,8 @@ impl Cluster {
         let Program { spec, record: old, .. } = self.surviving(id)?;
         let past = if period.reaches_end { &period.lineage } else { &old.history.latest };
         let rescue = Rescue { chunks: u64::MAX, is_paused: true, ..Rescue::default() };
-        let parent = Parent::new(spec, past.clone(), Some(rescue));
+        let inherit = |past: &Lineage| Parent::new(spec, past.clone(), Some(rescue.clone()));
+        let parent = inherit(past);
         let (labels, hold) = (old.labels.clone(), Hold::Paused);
         let mut record =
             ProgramRecord { labels, hold, is_left_behind: true, ..ProgramRecord::default() };
@@ -144,7 +146,7 @@ impl Cluster {
             &old.outcome,
             room.and_then(|()| self.home_for(&spec.module, Some(parent.id))),
         ) {
-            (Some(Outcome::Failed(why)), _) => Err(why.clone()),
+            (Some(Outcome::Failed(why) | Outcome::Diverged(why)), _) => Err(why.clone()),
             _ if found.is_unfinished => {
                 Err("a rewind has stopped it in the middle of a turn".into())
             }
@@ -153,6 +155,12 @@ impl Cluster {
             }
         };
         record.history.latest.parent = Some(Box::new(parent));
+        // It cannot go on from its end, so it must be able to go back to before its last turn.
+        let start = old.history.start_of_turn().filter(|it| owner.is_err() && *it != past);
+        record.history.refuge = start.map(|it| {
+            let lineage = Lineage { parent: Some(Box::new(inherit(it))), ..Lineage::default() };
+            Box::new(Refuge { lineage, old_code: None, age: 0 })
+        });
         let spec = spec.for_program(self.fleet.next_id(), uid, self.name_for_what_is_left(spec));
         let (kept, name) = (spec.id, spec.name.clone());
         match owner {

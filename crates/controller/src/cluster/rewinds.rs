@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::rewind::{Found, NotFound};
+use driftwood_protocol::rewind::{Found, NotFound, Purpose};
 
 use super::fleet::{Fleet, Program};
 use super::reviews::{Question, refusal_of};
@@ -40,6 +40,7 @@ struct PendingRewind {
     /// Since when the program must not be given an owner.
     halted_at: Option<Duration>,
     has_ordered_release: bool,
+    purpose: Purpose,
     question: Option<Question>,
     answer: Option<Result<Box<Found>, NotFound>>,
     tries: u32,
@@ -49,7 +50,7 @@ struct PendingRewind {
 /// What a rewind needs next.
 pub enum Step {
     Wait(&'static str),
-    Review,
+    Review(Purpose),
     Release,
     Commit(Box<Found>),
 }
@@ -68,6 +69,7 @@ impl Rewinds {
             polled_at: now,
             halted_at: None,
             has_ordered_release: false,
+            purpose: Purpose::Rewind,
             question: None,
             answer: None,
             tries: 0,
@@ -141,7 +143,8 @@ impl PendingRewind {
             return Err(cannot("it has ended"));
         }
         program.why_no_past().map_or(Ok(()), |why| Err(cannot(why)))?;
-        if self.halted_at.is_some_and(|at| now >= at + HALT_MAX) {
+        let would_run = program.record.outcome.is_none();
+        if would_run && self.halted_at.is_some_and(|at| now >= at + HALT_MAX) {
             return Err(cannot("its past was not read in time").help("see `driftwood status`"));
         }
         if let Some(question) = self.question.take() {
@@ -151,7 +154,10 @@ impl PendingRewind {
                     self.question = Some(question);
                     return Ok(Step::Wait("its past is being replayed"));
                 }
-                Some(Ok(_)) if !question.is_final() => _ = self.halted_at.get_or_insert(now),
+                Some(Ok(_)) if !question.is_final() => {
+                    self.purpose = Purpose::RewindAgain;
+                    self.halted_at.get_or_insert(now);
+                }
                 Some(Ok(found)) if !is_moot => return Ok(Step::Commit(found)),
                 Some(Err(why @ NotFound::Refused { .. })) => return Err(refusal(why)),
                 // What a running program's history has named may have been deleted since.
@@ -180,7 +186,7 @@ impl PendingRewind {
             || program.saved.as_ref().is_none_or(|it| it.epoch != program.record.epoch);
         Ok(match is_unsaved || now < self.ask_at {
             true => Step::Wait("it is being stopped"),
-            false => Step::Review,
+            false => Step::Review(self.purpose),
         })
     }
 }

@@ -10,7 +10,9 @@ use driftwood_protocol::{Boot, KeyRing, ProgramId};
 
 use super::unsaved::Copy;
 use super::{Cluster, Output};
-use crate::records::{BootRecord, Key, ProgramRecord, Write, encode, encode_compactly, spec_path};
+use crate::records::{
+    BootRecord, Key, ProgramRecord, Specs, Write, encode, encode_compactly, spec_path,
+};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Unavailable;
 
@@ -143,7 +145,8 @@ impl Cluster {
                 let record = (!program.removed).then_some(&program.record);
                 program.is_saving_spec = std::mem::take(&mut program.is_spec_dirty);
                 if program.is_saving_spec || program.removed || self.unsaved.is_outdated(key) {
-                    let value = record.map(|_| self.leader.encrypt_compactly(&program.spec));
+                    let specs = Specs { present: &program.spec, former: &program.former_specs };
+                    let value = record.map(|_| self.leader.encrypt_compactly(&specs));
                     writes.push(Write { path: spec_path(id), value });
                 }
                 program.saving = record.cloned();

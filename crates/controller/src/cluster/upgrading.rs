@@ -173,6 +173,7 @@ impl Cluster {
         let mut program = self.fleet.program_mut(id)?;
         let old = std::mem::replace(&mut program.spec, spec);
         (program.is_spec_dirty, program.upgrade) = (true, None);
+        program.keep_former_spec(&old);
         drop(program);
         self.release_module(&old.module, Key::Program(id));
         self.review_archive_soon(id);

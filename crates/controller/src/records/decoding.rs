@@ -1,12 +1,14 @@
 //! Makes a record of what the metadata store holds under a key, whichever level wrote it.
 
+use std::sync::Arc;
+
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::Access;
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, KeyRing, ProgramId, Retry, Spec};
 
 use super::{
-    App, BootRecord, FailoverRecord, Key, NameDigest, ProgramRecord, Receipt, Reservation,
-    Revisions, Secrets, Settings, decode, decrypt, split_level,
+    App, BootRecord, FailoverRecord, FormerSpecs, Key, NameDigest, ProgramRecord, Receipt,
+    Reservation, Revisions, Secrets, Settings, decode, decrypt, split_level,
 };
 use crate::Vault;
 use crate::view::{AuditEntry, Token};
@@ -18,6 +20,9 @@ pub struct Stored<'a> {
     /// Only a program has one.
     pub spec: Option<&'a [u8]>,
 }
+
+/// A program's spec, its record and its former specs.
+type StoredProgram = (Spec, ProgramRecord, Vec<Arc<Spec>>);
 
 /// A record, or that there is none.
 #[allow(clippy::large_enum_variant, reason = "each is taken in as soon as it has been decoded")]
@@ -34,7 +39,7 @@ pub enum Record {
     Reservation(NameDigest, Option<Reservation>),
     Access(ProgramId, Option<Access>),
     Failover(u64, Option<FailoverRecord>),
-    Program(ProgramId, Option<Box<(Spec, ProgramRecord)>>),
+    Program(ProgramId, Option<Box<StoredProgram>>),
     Damage(Subject, Option<Vec<Object>>),
 }
 
@@ -93,17 +98,17 @@ fn app(value: &[u8], vault: &Vault) -> Result<Revisions, String> {
     Ok(Revisions::first(app, None))
 }
 
-fn program(
-    value: &[u8],
-    spec: Option<&[u8]>,
-    vault: &Vault,
-) -> Result<(Spec, ProgramRecord), String> {
+fn program(value: &[u8], spec: Option<&[u8]>, vault: &Vault) -> Result<StoredProgram, String> {
     let stored = spec.ok_or("it has no spec")?;
     let mut spec: Spec = decrypt(stored, vault)?;
     migrate_rules(&mut spec.egress, stored)?;
     let mut record: ProgramRecord = decode(value)?;
     record.recover_parent(&spec.name, &spec.app);
-    Ok((spec, record))
+    let FormerSpecs { former } = match record.archive.uncopied_since_ms() {
+        Some(_) => decrypt(stored, vault)?,
+        None => FormerSpecs::default(),
+    };
+    Ok((spec, record, former))
 }
 
 /// Level 1 stored `idempotent` for a rule that said nothing, too. `value` is what held the rules.
@@ -136,7 +141,7 @@ mod tests {
                 at_level(level, encrypt(&spec, &vault, [7; 12])),
                 at_level(level, encode(&ProgramRecord::default())),
             );
-            let (read, _) = program(&record, Some(&spec), &vault).unwrap();
+            let (read, ..) = program(&record, Some(&spec), &vault).unwrap();
             assert_eq!(read.egress, [said, Retry::Never].map(rule));
         }
     }

@@ -13,7 +13,7 @@
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           Revisions, encrypted
 //!   reserved/DIGEST     Reservation
-//!   specs/ID            Spec, encrypted; written and deleted in the same commit as
+//!   specs/ID            Specs, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //!   damage/SUBJECT      the Objects of a program or module that the checkpoint store lacks a good copy of
 //!   changes/N           Changes, by which followers keep up
@@ -37,6 +37,7 @@ mod revisions;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_protocol::audit::Subject;
@@ -44,7 +45,7 @@ use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlK
 use driftwood_protocol::naming::Tenure;
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{
-    Boot, Epoch, FormatRange, History, ModuleHash, ProgramId, Term, Watermarks,
+    Boot, Epoch, FormatRange, History, ModuleHash, ProgramId, Spec, Term, Watermarks,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -291,6 +292,22 @@ pub struct BootRecord {
     /// The highest watermarks that any leader may have trimmed its log to.
     pub watermarks: Watermarks,
     pub ended_at_ms: Option<u64>,
+}
+
+/// The part of a program that seldom changes. It reads as a [`Spec`], and as [`FormerSpecs`].
+#[derive(Serialize)]
+pub struct Specs<'a> {
+    #[serde(flatten)]
+    pub present: &'a Spec,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    pub former: &'a [Arc<Spec>],
+}
+
+/// Those that a program had for records of its archive which have yet to be copied.
+#[derive(Default, Deserialize)]
+struct FormerSpecs {
+    #[serde(default)]
+    former: Vec<Arc<Spec>>,
 }
 
 /// The part of a program that changes.

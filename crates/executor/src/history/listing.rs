@@ -78,6 +78,9 @@ impl Lister {
     }
 
     pub fn finish(mut self) -> Listing {
+        if self.cursor.is_none() && self.loss.is_none() && self.expected == 1 {
+            self.handle_loss(NOT_KEPT.into(), None);
+        }
         if let Some((why, until)) = self.loss.take().filter(|_| !self.is_done) {
             self.add_gap(until, why);
         }
@@ -94,7 +97,9 @@ impl Lister {
             Some((uid, known)) if *uid == point.uid && *known >= start => return *known,
             Some((uid, _)) if *uid == point.uid && self.loss.is_some() => {}
             Some((uid, _)) if *uid == point.uid => self.handle_loss(NOT_KEPT.into(), None),
-            None if start > 0 && self.expected == 1 => self.handle_loss(NOT_KEPT.into(), None),
+            None if (start > 0 || point.lineage.parent.is_some()) && self.expected == 1 => {
+                self.handle_loss(NOT_KEPT.into(), None)
+            }
             _ => (self.is_following, self.calls) = (false, BTreeMap::new()),
         }
         start
@@ -252,6 +257,12 @@ mod tests {
 
         let mut lister = Lister::new(&Selection::newest(9), 1);
         feed(&mut lister, 37..37);
+        assert_eq!(outline(&lister.finish()), (vec![], vec![(1, None)]));
+    }
+
+    #[test]
+    fn a_past_of_which_nothing_is_kept_is_a_gap() {
+        let lister = Lister::new(&Selection::newest(9), 1);
         assert_eq!(outline(&lister.finish()), (vec![], vec![(1, None)]));
     }
 

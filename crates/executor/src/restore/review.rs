@@ -1,19 +1,21 @@
 //! Finds the moment just before a turn in what is kept of a program, and all that it has done since.
 //!
 //! The latest lineage is replayed to its end. If the moment is older, so is the one lineage that has it, which
-//! recovery or `[history]` keeps.
+//! recovery or `[history]` keeps. A program that has diverged has no end to replay to, so its records are only read.
 
 use driftwood_protocol::fork::{EFFECTS_LISTED_MAX, SentEffect};
 use driftwood_protocol::past::Past;
 use driftwood_protocol::rewind::{
-    Before, Found, NotFound, Period, Review, Sighting, Turns, Unmarked,
+    Before, Found, NotFound, Period, Purpose, Review, Sighting, Turns, Unmarked,
 };
 use driftwood_protocol::trace::{Call, Selection, Unread};
 use driftwood_protocol::turn::{Cause, TurnNumber};
-use driftwood_protocol::{Position, Spec, Watermarks};
+use driftwood_protocol::{Position, Watermarks};
+use driftwood_runtime::skim;
 use driftwood_worker::{Command, Event};
 
 use super::{Failed, Restorer};
+use crate::scheduler::Work;
 
 /// What is looked for, once the end of the past is known.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,7 +42,7 @@ impl Restorer {
             Before::Turn(number) => number,
             Before::Upgrade => TurnNumber(0),
         });
-        let (last, end) = self.replay_to_end(&periods, sought).await?;
+        let (last, end) = self.find_end(&review, &periods, sought).await?;
         let aim = aim_of(&review, &end, &periods)?;
         let sought = if let Aim::Turn(number) = aim { Some(number) } else { None };
 
@@ -52,7 +54,7 @@ impl Restorer {
                 Some((uid, chunks)) => *uid != period.spec.uid || chunks < start,
                 None => aim == Aim::Upgrade && !period.is_old_code,
             };
-            if is_of_no_use {
+            if is_of_no_use || review.has_diverged && period.reaches_end {
                 continue;
             }
             let seen = if index == last { end.clone() } else { self.sight(period, sought).await? };
@@ -67,7 +69,7 @@ impl Restorer {
             }
         }
         if let (Some(number), Some(past)) = (sought, &review.past)
-            && let Some(found) = self.find_in_archive(past, &review.spec, number, &end).await?
+            && let Some(found) = self.find_in_archive(past, &review, number, &end).await?
         {
             return Ok(Box::new(Found { durable, ..found }));
         }
@@ -85,7 +87,7 @@ impl Restorer {
     async fn find_in_archive(
         &self,
         past: &Past,
-        present: &Spec,
+        review: &Review,
         number: TurnNumber,
         end: &Sighting,
     ) -> Result<Option<Found>, NotFound> {
@@ -96,8 +98,10 @@ impl Restorer {
                 gap.map(|it| format!("the moment before turn {number} is not kept: {}", it.why));
             return why.map_or(Ok(None), |why| Err(NotFound::Refused { why, choices: Vec::new() }));
         };
-        if entry.is_left_behind {
-            let why = format!("an earlier rewind has left turn {number} behind");
+        if entry.is_left_behind && review.purpose != Purpose::Fork {
+            let why = format!(
+                "an earlier rewind has left turn {number} behind, so only a fork leads there"
+            );
             return Err(NotFound::Refused { why, choices: Vec::new() });
         }
         let Some(place) = entry.before() else { return Ok(None) };
@@ -105,15 +109,16 @@ impl Restorer {
             Unread::Unavailable(why) => NotFound::Interrupted(why),
             _ => NotFound::Unreadable(why.to_string()),
         })?;
-        let Some(period) = Period::archived(past, present, &then, place.chunks) else {
+        let Some(period) = Period::archived(past, &review.spec, &then, place.chunks) else {
             return Ok(None);
         };
-        let seen = self.sight(&period, None).await?;
-        if seen.chunks != place.chunks {
+        let is_proved = review.purpose == Purpose::RewindAgain;
+        if !is_proved && self.sight(&period, None).await?.chunks != place.chunks {
             return Ok(None);
         }
 
-        let left = Vec::from_iter(listing.turns.iter().filter(|it| !it.is_left_behind));
+        let left = listing.turns.iter().filter(|it| entry.is_left_behind || !it.is_left_behind);
+        let left = Vec::from_iter(left);
         let count: u64 = left.iter().map(|it| it.calls.len() as u64 + it.unlisted_calls).sum();
         let calls = left.iter().flat_map(|it| &it.calls).take(EFFECTS_LISTED_MAX).cloned();
         let sent = |Call { key, method, url, .. }| SentEffect { key, method, url };
@@ -125,23 +130,56 @@ impl Restorer {
             may_recur: entry.cause == Cause::Stream,
             unlisted_effects: count - effects.len() as u64,
             effects,
-            ..conclude(Aim::Turn(number), (false, false), seen, end)
+            ..conclude(Aim::Turn(number), (false, false), Sighting::default(), end)
         }))
     }
 
     /// Returns which of the `periods` it has used. The fallback stands in if the latest cannot be replayed.
-    async fn replay_to_end(
+    async fn find_end(
         &self,
+        review: &Review,
         periods: &[Period],
         sought: Option<TurnNumber>,
     ) -> Result<(usize, Sighting), NotFound> {
+        let end_of = async |index: usize| match review.has_diverged {
+            true => self.skim(&periods[index], review.purpose).await,
+            false => self.sight(&periods[index], sought).await,
+        };
         let fallback = periods.iter().skip(1).position(|it| it.reaches_end).map(|it| it + 1);
-        match (self.sight(&periods[0], sought).await, fallback) {
-            (Err(NotFound::Unreadable(_)), Some(at)) => {
-                Ok((at, self.sight(&periods[at], sought).await?))
-            }
+        match (end_of(0).await, fallback) {
+            (Err(NotFound::Unreadable(_)), Some(at)) => Ok((at, end_of(at).await?)),
             (seen, _) => Ok((0, seen?)),
         }
+    }
+
+    /// Loads the period's checkpoint, and reads the rest without running the guest.
+    async fn skim(&self, period: &Period, purpose: Purpose) -> Result<Sighting, NotFound> {
+        let until = period.lineage.checkpoint.chunks;
+        let mut seen = self.sight(&Period { until, ..period.clone() }, None).await?;
+        let whole =
+            self.tail(&period.spec, &period.lineage).await.map_err(not_found).and_then(|it| {
+                match (until..).zip(&it).find(|(due, it)| it.2.sequence != *due) {
+                    Some((due, _)) => Err(NotFound::Unreadable(format!("chunk {due} is missing"))),
+                    None => Ok(it),
+                }
+            });
+        let tail = match whole {
+            // Nobody has sent a fork anything, so it has nothing to remember.
+            Err(NotFound::Unreadable(_)) if purpose == Purpose::Fork => Vec::new(),
+            Err(NotFound::Unreadable(why)) => {
+                let why = format!(
+                    "nothing says which requests it has had, so it can only be forked: {why}"
+                );
+                return Err(NotFound::Unreadable(why));
+            }
+            tail => tail?,
+        };
+        let chunks = tail.into_iter().map(|it| it.2.records);
+        let read = move || {
+            skim(&mut seen, chunks);
+            seen
+        };
+        Ok(self.scheduler.run(Work::Restore, read).await)
     }
 
     async fn sight(
@@ -151,7 +189,8 @@ impl Restorer {
     ) -> Result<Sighting, NotFound> {
         let Period { spec, lineage, until, .. } = period;
         let replay = async {
-            let tail = self.tail(spec, lineage).await?;
+            let has_any = *until > lineage.checkpoint.chunks;
+            let tail = if has_any { self.tail(spec, lineage).await? } else { Vec::new() };
             let mut replica = self.replay_until(spec, lineage, &tail, 0, None).await?;
             replica.send(Command::LookOut(sought, lineage.checkpoint.chunks));
             self.replay_more(spec, &mut replica, &tail, *until).await?;
@@ -162,10 +201,14 @@ impl Restorer {
                 }
             }
         };
-        replay.await.map_err(|Failed { error, .. }| match error.may_pass() {
-            true => NotFound::Interrupted(error.to_string()),
-            false => NotFound::Unreadable(error.to_string()),
-        })
+        replay.await.map_err(not_found)
+    }
+}
+
+fn not_found(Failed { error, .. }: Failed) -> NotFound {
+    match error.may_pass() {
+        true => NotFound::Interrupted(error.to_string()),
+        false => NotFound::Unreadable(error.to_string()),
     }
 }
 
@@ -175,6 +218,13 @@ fn aim_of(review: &Review, end: &Sighting, periods: &[Period]) -> Result<Aim, No
     let last = end.turns.last().map(|(turn, _)| *turn);
     match (review.before, end.unmarked) {
         (Some(Before::Upgrade), _) => Ok(Aim::Upgrade),
+        (_, Some(_)) if review.has_diverged => {
+            let why = "it has diverged, and the release that ran it has marked no turns".into();
+            Err(NotFound::Unreadable(why))
+        }
+        (None, None) if review.has_diverged => {
+            refuse("it has diverged, so a turn from before that must be chosen".into())
+        }
         (Some(Before::Turn(TurnNumber(1))), Some(_)) => Ok(Aim::BeforeInput),
         (Some(Before::Turn(TurnNumber(2))), Some(_)) => Ok(Aim::AfterOutput),
         (None, Some(Unmarked { has_several: false, after_output: None, .. }))
@@ -244,13 +294,13 @@ fn conclude(
     };
     let last = end.turns.last().map(|(turn, _)| turn.number).filter(|last| *last >= first);
     let cause = seen.sought.or(end.sought).map(|(turn, _)| turn.cause);
-    let Sighting { mut effects, mut unlisted_effects, carried: firings, .. } = seen;
-    let mut carried = end.carried.clone();
-    if reaches_end {
-        (carried.fired, carried.fired_until_ms) = (firings.fired, firings.fired_until_ms);
-    } else {
-        // No firing may happen twice, so every alarm that was due in time counts as fired.
-        carried.fired_until_ms = end.wall_ms;
+    let Sighting { mut effects, mut unlisted_effects, .. } = seen;
+    let mut carried = if reaches_end { seen.carried } else { end.carried.clone() };
+    if !reaches_end {
+        // Earlier levels noted no firings, and none may happen twice.
+        if seen.unmarked.is_some() {
+            carried.firings.forgotten_ms = end.wall_ms;
+        }
         let counted = if is_same_uid { seen.issued_effects } else { 0 };
         let later = end.issued_effects.saturating_sub(counted);
         let before = effects.len();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use driftwood_protocol::Spec;
 use driftwood_protocol::control::{Order, Report};
-use driftwood_protocol::rewind::{NotFound, Review};
+use driftwood_protocol::rewind::{NotFound, Purpose, Review};
 use driftwood_protocol::upgrade::NotUpgraded;
 
 use crate::audit::{corrupt, layers};
@@ -65,8 +65,16 @@ async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_r
     rig.release().await;
     rig.workers.fails_to_start.store(true, Ordering::Relaxed);
     let (spec, history) = (rig.program.spec.clone(), rig.program.history.clone());
-    let review =
-        Review { spec, old_code: None, history, past: None, before: None, has_failed: true };
+    let review = Review {
+        spec,
+        old_code: None,
+        history,
+        past: None,
+        before: None,
+        has_failed: true,
+        has_diverged: false,
+        purpose: Purpose::Fork,
+    };
     for is_interrupted in [true, false] {
         rig.order(Order::Review(1, Box::new(review.clone())));
         let report = rig.until(|it| matches!(it, Report::Reviewed(..))).await;

@@ -16,6 +16,13 @@ pub(crate) struct Appendix {
     /// By stream.
     pub replies: BTreeMap<u64, Reply>,
     pub pings: BTreeMap<u64, Pings>,
+    pub firings: Firings,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Firings {
+    pub last: Vec<(u64, u64)>,
+    pub forgotten_ms: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]

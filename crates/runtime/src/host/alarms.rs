@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use driftwood_protocol::rewind::Carried;
+use driftwood_protocol::rewind::Firings;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Host;
-use crate::format::{Malformed, convert, stored};
+use crate::format::{Convert, Malformed, convert, decode_whole, stored};
 
 #[derive(Clone)]
 pub(crate) struct Alarm {
@@ -29,6 +29,11 @@ impl Alarm {
 /// An id is the program's own words, which do not belong in the metadata store.
 pub(crate) fn hash_of_alarm(id: &str) -> u64 {
     xxh3_64(id.as_bytes())
+}
+
+/// What a [`Record::Fired`](crate::record::Record::Fired) says.
+pub(crate) fn decode_firings(bytes: &[u8]) -> Result<Firings, Malformed> {
+    Convert::load(decode_whole::<stored::Firings>(bytes)?)
 }
 
 #[derive(Default)]
@@ -69,12 +74,11 @@ impl Alarms {
     /// Takes out the firings that have happened. `next_time` says when a cron pattern is due after a date.
     pub(super) fn skip_fired(
         &mut self,
-        Carried { fired, fired_until_ms, .. }: &Carried,
+        firings: &Firings,
         next_time: impl Fn(&str, u64) -> Option<u64>,
     ) {
         for (id, alarm) in self.all.clone() {
-            let last = fired.iter().find(|(hash, _)| *hash == hash_of_alarm(&id));
-            let fired_ms = last.map_or(0, |it| it.1).max(*fired_until_ms);
+            let fired_ms = firings.fired_until_ms(hash_of_alarm(&id));
             match alarm.cron.as_ref().and_then(|cron| next_time(cron, fired_ms)) {
                 _ if alarm.due_ms > fired_ms => {}
                 Some(due_ms) => self.set(&id, Alarm { due_ms, ..alarm }),
@@ -99,3 +103,4 @@ impl Host {
 
 convert!(struct Alarm as stored::Alarm { due_ms, path, cron });
 convert!(struct Alarms as stored::Alarms { all } without { by_time, bytes } then Self::indexed);
+convert!(struct Firings as stored::Firings { last, forgotten_ms });

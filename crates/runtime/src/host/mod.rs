@@ -20,12 +20,13 @@ mod wait;
 use std::sync::Arc;
 
 use bytes::Buf;
+use driftwood_protocol::rewind::Firings;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, FormatLevel, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::alarms::Alarms;
-pub(crate) use self::alarms::{Alarm, hash_of_alarm};
+pub(crate) use self::alarms::{Alarm, decode_firings, hash_of_alarm};
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 pub use self::console::Channel;
@@ -39,8 +40,10 @@ pub use self::fs::{FILES_MEMORY, Files};
 pub(crate) use self::grants::Grants;
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
-pub(crate) use self::net::{ALL_ABSENT_BYTES, STATE_PATH, final_head};
-pub(crate) use self::net::{Arrival, Carried, InvalidArrival, Key, RestingStreams, SocketId};
+pub(crate) use self::net::{ALL_ABSENT_BYTES, STATE_PATH, final_head, last_of_keys};
+pub(crate) use self::net::{
+    Arrival, Carried, InvalidArrival, Key, RestingStreams, SocketId, Streams,
+};
 pub(crate) use self::turns::Mark;
 use self::turns::Turns;
 pub use self::wait::Demands;
@@ -64,6 +67,7 @@ pub(crate) struct Host {
     pub net: Net,
     pub grants: Grants,
     pub alarms: Alarms,
+    pub firings: Firings,
     pub turns: Turns,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
@@ -86,6 +90,7 @@ impl Host {
             net,
             grants: Grants::default(),
             alarms: Alarms::default(),
+            firings: Firings::default(),
             turns: Turns::default(),
             wait,
             memory_limit: MemoryLimit::default(),
@@ -155,6 +160,7 @@ impl Host {
                     .set(id, Alarm { due_ms, path: path.into(), cron: cron.map(Into::into) });
             }
             Record::RemoveAlarm { id } => self.alarms.remove(id),
+            Record::Fired(bytes) => self.firings.extend(&decode_firings(bytes)?),
             Record::Predecessor(bytes) => self.succeed(bytes)?,
             Record::Files { piece, more } => self.fs.import(piece, more)?,
         }
@@ -320,16 +326,22 @@ impl Host {
 
 convert!(struct Host as stored::Host {
     clock, entropy, console, fs, net, grants, alarms, wait, memory_limit, exit_code, digest,
-} without { spec, interface, turns });
+} without { spec, interface, turns, firings });
 
 impl Host {
     pub fn store_appendix(&self) -> stored::Appendix {
         let (replies, pings) = (self.net.streams.store_replies(), self.net.streams.store_pings());
-        stored::Appendix { turns: self.turns.store(), replies, pings }
+        stored::Appendix {
+            turns: self.turns.store(),
+            replies,
+            pings,
+            firings: self.firings.store(),
+        }
     }
 
     pub fn load_appendix(&mut self, appendix: stored::Appendix) -> Result<(), Malformed> {
-        let stored::Appendix { turns, replies, pings } = appendix;
+        let stored::Appendix { turns, replies, pings, firings } = appendix;
+        self.firings = Convert::load(firings)?;
         self.turns = Convert::load(turns)?;
         self.net.streams.load_replies(replies)?;
         self.net.streams.load_pings(pings)

@@ -80,7 +80,8 @@ impl Host {
 
     /// Becomes the host of `child`, which has none of this program's connections, effects or alarms.
     pub fn fork(&mut self, child: &Spec, is_paused: bool) {
-        (self.spec, self.alarms) = (child.clone(), Default::default());
+        self.spec = child.clone();
+        (self.alarms, self.firings) = Default::default();
         self.net.fork(&child.uid, is_paused);
         self.turns.inherit();
     }
@@ -95,9 +96,10 @@ impl Host {
         next_time: impl Fn(&str, u64) -> Option<u64>,
     ) {
         let alarms = (self.spec.id == spec.id).then(|| std::mem::take(&mut self.alarms));
+        let fired = carried.firings.since(&self.firings);
         self.fork(spec, is_paused);
-        self.alarms = alarms.unwrap_or_default();
-        self.alarms.skip_fired(carried, next_time);
+        (self.alarms, self.firings) = (alarms.unwrap_or_default(), carried.firings.clone());
+        self.alarms.skip_fired(&fired, next_time);
         self.net.streams.take_up(carried, self.clock.now());
         self.turns.used = carried.last_turn;
     }

@@ -1,7 +1,7 @@
 //! Watches a replay for one turn, and for all that the program did from there on.
 
 use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
-use driftwood_protocol::rewind::{CARRIED_MAX, CHOICES_MAX, Carried, Sighting, Unmarked};
+use driftwood_protocol::rewind::{CHOICES_MAX, Carried, Firings, Sighting, Unmarked};
 use driftwood_protocol::turn::TurnNumber;
 
 use crate::host::{Arrival, Host, hash_of_alarm};
@@ -11,7 +11,8 @@ pub(crate) struct Lookout {
     /// With none, it is the last.
     sought: Option<TurnNumber>,
     seen: Sighting,
-    /// Whether the last record was an alarm's request. The next says which alarm that was.
+    /// Whether the last record was an alarm's request, in a journal of a level that notes no firings. The next says
+    /// which alarm that was.
     is_firing: bool,
     unmarked: Unmarked,
     writes_to_users: u64,
@@ -32,10 +33,12 @@ impl Lookout {
         let was_firing = std::mem::take(&mut self.is_firing);
         match record {
             Record::SetAlarm { id, .. } | Record::RemoveAlarm { id } if was_firing => {
-                self.note_firing(hash_of_alarm(id), host.clock.wall() / 1_000_000);
+                let firing = Firings::of(hash_of_alarm(id), host.clock.wall() / 1_000_000);
+                self.seen.carried.firings.extend(&firing);
             }
             Record::Network(arrival) => {
-                self.is_firing = matches!(arrival, Arrival::Alarm(_));
+                self.is_firing =
+                    host.turns.rested_at.is_none() && matches!(arrival, Arrival::Alarm(_));
                 if host.turns.rested_at.is_none() && host.exit_code().is_none() {
                     self.note_unmarked_inputs(host.net.streams.inputs_in(arrival));
                 }
@@ -64,7 +67,8 @@ impl Lookout {
     }
 
     pub fn finish(self, host: &Host) -> Sighting {
-        let Self { seen, unmarked, .. } = self;
+        let Self { mut seen, unmarked, .. } = self;
+        seen.carried.firings.extend(&host.firings);
         let turns = &host.turns;
         let is_in_last_turn = turns.chunks_since_turn == Some(turns.chunks_since_rest);
         Sighting {
@@ -75,6 +79,7 @@ impl Lookout {
             rested_after: seen.chunks.saturating_sub(turns.chunks_since_rest),
             unmarked: turns.rested_at.is_none().then_some(unmarked),
             issued_effects: host.net.issued_effects(),
+            route: host.net.streams.route(),
             wall_ms: host.clock.wall() / 1_000_000,
             carried: Carried {
                 last_turn: turns.next_number().0 - 1,
@@ -93,15 +98,6 @@ impl Lookout {
         turns.push((turn, chunks));
         if self.sought.is_none_or(|it| it == turn.number) {
             *sought = Some(turn).zip(chunks);
-        }
-    }
-
-    fn note_firing(&mut self, alarm: u64, at_ms: u64) {
-        let Carried { fired, fired_until_ms, .. } = &mut self.seen.carried;
-        fired.retain(|(earlier, _)| *earlier != alarm);
-        fired.push((alarm, at_ms));
-        if fired.len() > CARRIED_MAX {
-            *fired_until_ms = fired.remove(0).1.max(*fired_until_ms);
         }
     }
 

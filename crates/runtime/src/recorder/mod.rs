@@ -12,6 +12,7 @@ mod notes;
 mod own_host;
 mod question;
 mod replay;
+mod skimming;
 mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::lookout::Lookout;
 pub use self::notes::notes_in;
 pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing, next_time};
+pub use self::skimming::skim;
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};

@@ -9,7 +9,7 @@ use driftwood_protocol::rewind::Sighting;
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{FileLimits, FormatLevel, JournalMode, Spec};
-use driftwood_runtime::{Input, Program};
+use driftwood_runtime::{Input, Program, skim};
 
 use crate::alarms::{NINE, rings, set};
 use crate::effects::{ANSWER, REQUEST};
@@ -34,14 +34,25 @@ fn replay_until(guest: &ScriptedGuest, chunks: u64) -> Program {
 }
 
 fn rewind(guest: &mut ScriptedGuest, turn: u64) {
-    let seen = sight(guest, Some(turn));
-    guest.program = replay_until(guest, seen.sought.unwrap().1);
+    rewind_with(guest, turn, sight(guest, Some(turn)));
+}
+
+/// What is `seen` at the end need not come from a replay of the turn.
+fn rewind_with(guest: &mut ScriptedGuest, turn: u64, seen: Sighting) {
+    guest.program = replay_until(guest, sight(guest, Some(turn)).sought.unwrap().1);
     let (spec, world) = (Spec { uid: "rewound".into(), ..guest.spec.clone() }, guest.world.clone());
     let terms = ForkTerms { carried: Some(seen.carried.into()), ..ForkTerms::default() };
     guest.program.fork(&spec, &terms);
     guest.program.tap_console();
     guest.program.go_live(world, None);
     guest.peers.clear();
+}
+
+/// What a replay shows that begins and ends after so many chunks, as one does at a checkpoint.
+fn glimpse(guest: &ScriptedGuest, chunks: usize) -> Sighting {
+    let mut program = replay_until(guest, chunks as u64);
+    program.look_out_for(None, chunks as u64);
+    program.take_sighting()
 }
 
 /// Whether the guest is given the stream, which it then answers.
@@ -55,6 +66,19 @@ fn serves(guest: &mut ScriptedGuest, opening: Opening) -> bool {
     guest.write(fd, ANSWER).unwrap();
     guest.close(fd);
     true
+}
+
+/// From every chunk on, the records alone say what a replay does, except that they count too many effects.
+fn assert_skimming_shows_the_end(guest: &ScriptedGuest) {
+    let end = sight(guest, None);
+    for start in 0..=guest.chunks.len() {
+        let mut seen = glimpse(guest, start);
+        skim(&mut seen, &guest.chunks[start..]);
+        for ((_, skimmed), (_, real)) in seen.carried.serials.iter_mut().zip(&end.carried.serials) {
+            skimmed.egress = skimmed.egress.min(real.egress);
+        }
+        assert_eq!((&seen.carried, seen.chunks), (&end.carried, end.chunks), "from chunk {start}");
+    }
 }
 
 #[test]
@@ -141,6 +165,8 @@ fn a_request_that_was_left_behind_is_not_carried_out_again_and_a_new_one_is() {
     for first in [Opening::Ingress, call(1, 1, 2), call(2, 2, 1), claim(1, 1), claim(2, 2)] {
         assert!(serves(guest, first));
     }
+    guest.connect("model:80").and_then(|it| guest.write(it, REQUEST)).unwrap();
+    assert_skimming_shows_the_end(guest);
     rewind(guest, 2);
     // An anchor may deliver a first attempt after a later one has come through another.
     for repeat in [call(1, 1, 1), call(2, 2, 2), claim(1, 2), claim(2, 1)] {
@@ -153,7 +179,7 @@ fn a_request_that_was_left_behind_is_not_carried_out_again_and_a_new_one_is() {
 }
 
 #[test]
-fn a_rewound_program_has_that_moments_alarms_less_the_firings_that_have_happened() {
+fn a_rewound_program_has_that_moments_alarms_less_the_firings_though_none_is_replayed() {
     let guest = &mut ScriptedGuest::new();
     ["fired", "cancelled"].into_iter().for_each(|id| set(guest, id, NINE));
     set(guest, "hourly", r#"{"cron": "0 * * * *", "path": "/"}"#);
@@ -163,8 +189,9 @@ fn a_rewound_program_has_that_moments_alarms_less_the_firings_that_have_happened
     set(guest, "later", r#"{"at": "2027-01-15T09:30:00Z", "path": "/"}"#);
     guest.world.advance(HOUR + Duration::from_secs(1));
     assert_eq!(rings(guest), ["fired", "hourly"]);
+    assert_skimming_shows_the_end(guest);
 
-    rewind(guest, turn);
+    rewind_with(guest, turn, glimpse(guest, guest.chunks.len()));
     assert_eq!(rings(guest), ["cancelled"]);
     guest.world.advance(HOUR);
     assert_eq!(rings(guest), ["hourly"]);

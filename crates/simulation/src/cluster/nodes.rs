@@ -10,6 +10,7 @@ use driftwood_executor::{CpuTimes, DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
 use driftwood_protocol::ClusterId;
+use driftwood_protocol::control::Status;
 use driftwood_protocol::pressure::{Load, Pressure};
 use driftwood_runtime::World;
 use driftwood_worker::InProcess;
@@ -60,7 +61,11 @@ impl Cluster {
         });
         let cluster = Arc::downgrade(self);
         let monitor = monitor.on_status(move |id, status| {
-            cluster.upgrade().inspect(|cluster| cluster.history().handle_status(id, status));
+            let Some(cluster) = cluster.upgrade() else { return };
+            let mut history = cluster.history();
+            history.subject(id.program).has_run_on_faulty_processor |=
+                cluster.flawed == Some(host) && matches!(status, Status::Running(_));
+            history.handle_status(id, status);
         });
         self.on(host, |computer| computer.executor = Some(monitor.clone()));
         // Each boot of a machine counts its uptime from somewhere else.

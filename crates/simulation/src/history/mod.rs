@@ -64,7 +64,7 @@ pub struct History {
     pub has_resuming_model: bool,
     pub resumable_answers: Vec<resumed_answers::ResumableAnswer>,
     pub keeping: Keeping,
-    pub has_faulty_processor: bool,
+    has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
     records: BTreeMap<(u64, u64), Record>,

@@ -28,6 +28,7 @@ pub struct ProgramHistory {
     pub may_trap: bool,
     /// Some of what is stored of it has been damaged or deleted.
     pub is_damaged: bool,
+    pub has_run_on_faulty_processor: bool,
     pub was_retried: bool,
     /// After that, the store lacked something of it while faults kept every good copy away.
     pub was_out_of_reach_since_retry: bool,

@@ -9,7 +9,9 @@ use axum::Extension;
 use axum::extract::{Path, Query};
 use axum::response::{IntoResponse, Response};
 use driftwood_protocol::control::millis;
-use driftwood_protocol::trace::{Findings, Poll, Polled, Question, Selection, TURNS_MAX, Unread};
+use driftwood_protocol::trace::{
+    Findings, Polled, Question, Reader, Reading, Selection, TURNS_MAX, Unread,
+};
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Boot, duration};
 use http::StatusCode;
@@ -36,21 +38,14 @@ pub struct ReadingQuery {
     reading: Option<String>,
 }
 
-/// A question that an executor may have begun on.
-struct Reading {
-    poll: Poll,
-    executor: Option<Boot>,
-    answer: Vec<u8>,
-}
-
 pub async fn list(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     Query(query): Query<TurnQuery>,
 ) -> Result<Filtered<TurnList>, Refusal> {
-    let mut reading = Reading::new(Question::Turns(selection(&query)?));
-    match reading.fetch(&api, &which, &name, false).await? {
+    let reading = Reading::new(Question::Turns(selection(&query)?), rand::random());
+    match fetch(reading, &api, &which, &name, false).await? {
         Ok(Ok(Findings::Turns(listing))) => {
             Ok(Filtered(views::list(listing, &mask(&api, &name).await?)))
         }
@@ -64,14 +59,14 @@ pub async fn read(
     Query(which): Query<Which>,
     Query(query): Query<ReadingQuery>,
 ) -> Result<Response, Refusal> {
-    let mut reading = Reading::new(Question::Turn(TurnNumber(number)));
+    let mut reading = Reading::new(Question::Turn(TurnNumber(number)), rand::random());
     if let Some(text) = &query.reading {
         let parts = text.split_once('-').and_then(|(at, id)| at.parse().ok().zip(id.parse().ok()));
         let (executor, id) = parts.ok_or_else(|| Invalid.because("`reading` is not from a 202"))?;
-        (reading.executor, reading.poll.reading) = (Some(Boot(executor)), id);
+        (reading.reader, reading.poll.reading) = (Reader::Same(Boot(executor)), id);
     }
     let cannot = |why| format!("turn {number} of `{name}` cannot be read: {why}");
-    match reading.fetch(&api, &which, &name, query.progress).await? {
+    match fetch(reading, &api, &which, &name, query.progress).await? {
         Err(replaying) => Ok((StatusCode::ACCEPTED, Filtered(replaying)).into_response()),
         Ok(Ok(Findings::Turn(entry, transcript))) => {
             Ok(Filtered(views::turn(entry, transcript, &mask(&api, &name).await?)).into_response())
@@ -83,7 +78,7 @@ pub async fn read(
         Ok(Err(Unread::Lost(why))) => Err(NotFound
             .because(cannot(why))
             .help("`[history]` in its manifest says how much is kept")),
-        Ok(Err(Unread::Unavailable(why))) => {
+        Ok(Err(Unread::Unavailable(why) | Unread::Diverged(why))) => {
             Err(Conflict.because(cannot(why)).help("see `driftwood status`"))
         }
     }
@@ -112,50 +107,35 @@ async fn mask(api: &Api, name: &str) -> Result<Mask, Refusal> {
     api.handle.read(move |it| it.secrets_sent_for(&name)).await.map(Mask::new)
 }
 
-impl Reading {
-    fn new(question: Question) -> Self {
-        let poll = Poll { reading: rand::random(), question, offset: 0 };
-        Self { poll, executor: None, answer: Vec::new() }
-    }
-
-    /// Returns the progress instead, if that is wanted and the answer takes a while.
-    async fn fetch(
-        &mut self,
-        api: &Api,
-        which: &Which,
-        name: &str,
-        wants_progress: bool,
-    ) -> Result<Result<Result<Findings, Unread>, Replaying>, Refusal> {
-        let deadline = Instant::now() + WAIT_MAX;
-        while Instant::now() < deadline {
-            let command = Command::ReadPast(name.to_owned(), self.poll.clone(), self.executor);
-            let (executor, polled) = match api.handle.command(which.only(command)).await {
-                Ok(Answer::PastRead(executor, polled)) => (executor, polled),
-                Err(refusal) if refusal.kind != Pending => return Err(refusal),
-                _ => continue,
-            };
-            self.executor = Some(executor);
-            match polled {
-                Polled::Working { percent } if wants_progress => {
-                    let reading = format!("{}-{}", executor.0, self.poll.reading);
-                    return Ok(Err(Replaying { percent, reading }));
-                }
-                Polled::Working { .. } => {}
-                Polled::Piece { piece, is_last } => {
-                    self.answer.extend(piece.0);
-                    self.poll.offset = self.answer.len();
-                    if is_last {
-                        return Findings::decode(&self.answer).map(Ok).ok_or_else(malformed);
-                    }
-                }
-                Polled::Unknown => {
-                    *self = Self::new(self.poll.question.clone());
-                    sleep(PAUSE).await;
-                }
+/// Returns the progress instead, if that is wanted and the answer takes a while.
+async fn fetch(
+    mut reading: Reading,
+    api: &Api,
+    which: &Which,
+    name: &str,
+    wants_progress: bool,
+) -> Result<Result<Result<Findings, Unread>, Replaying>, Refusal> {
+    let deadline = Instant::now() + WAIT_MAX;
+    while Instant::now() < deadline {
+        let command = Command::ReadPast(name.to_owned(), reading.poll.clone(), reading.reader);
+        let (executor, polled) = match api.handle.command(which.only(command)).await {
+            Ok(Answer::PastRead(executor, polled)) => (executor, polled),
+            Err(refusal) if refusal.kind != Pending => return Err(refusal),
+            _ => continue,
+        };
+        match polled {
+            Polled::Working { percent } if wants_progress => {
+                let reading = format!("{}-{}", executor.0, reading.poll.reading);
+                return Ok(Err(Replaying { percent, reading }));
             }
+            Polled::Unknown => sleep(PAUSE).await,
+            _ => {}
         }
-        Err(Conflict.because(format!("no executor has read the past of `{name}` in time")))
+        if let Some(answer) = reading.handle_reply(executor, polled) {
+            return Ok(Ok(answer));
+        }
     }
+    Err(Conflict.because(format!("no executor has read the past of `{name}` in time")))
 }
 
 fn malformed() -> Refusal {

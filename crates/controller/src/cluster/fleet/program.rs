@@ -26,6 +26,8 @@ const RESCUE_WITHIN: Duration = Duration::from_hours(24);
 
 pub struct Program {
     pub spec: Arc<Spec>,
+    /// Those that it had for records which no segment has yet, oldest first. They are saved with `spec`.
+    pub former_specs: Vec<Arc<Spec>>,
     /// Whether `spec` has to be written along with the record.
     pub is_spec_dirty: bool,
     /// The leader's latest decisions, which may not be saved yet.
@@ -95,6 +97,7 @@ impl Program {
     pub fn new(spec: Spec, record: ProgramRecord) -> Self {
         Self {
             spec: Arc::new(spec),
+            former_specs: Vec::new(),
             is_spec_dirty: true,
             record,
             saved: None,

@@ -2,7 +2,7 @@ use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{Order, Report};
 use driftwood_protocol::past::{Copied, Copying, Segment};
 use driftwood_protocol::trace::Unread;
-use driftwood_protocol::{Checkpoint, KeyId, Layer, ModuleHash, Tag};
+use driftwood_protocol::{Checkpoint, KeyId, Layer, ModuleHash, Tag, is_superseded};
 
 use super::world::*;
 use crate::cluster::{Command, Job, Layers};
@@ -168,4 +168,45 @@ fn a_layer_that_only_a_point_names_holds_no_fallback_up_and_is_no_problem_once_i
             .iter()
             .any(|it| it.text.contains("lost a checkpoint of its history"))
     );
+}
+
+#[test]
+fn code_of_a_forgotten_revision_is_known_to_every_leader_until_its_records_are_copied() {
+    let mut world = world("7d");
+    (0..12).for_each(|it| deploy(&mut world, &format!("later{it}"), "7d"));
+    for module in ["new", "newer"] {
+        world.pass(secs(1));
+        deploy(&mut world, module, "7d");
+        world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap();
+    }
+    world.nodes.values_mut().for_each(|it| it.received.clear());
+    world.elect();
+    let mut modules = Vec::new();
+    for _ in 0..5 {
+        world.pass(secs(1));
+        let orders = answer(&mut world, None).into_iter();
+        modules.extend(orders.map(|it| it.spec.map(|it| it.module.0.clone())));
+    }
+    assert_eq!(modules, [Some("old".to_owned()), Some("new".to_owned())]);
+    assert!(world.cluster.named_program("p").unwrap().former_specs.is_empty());
+}
+
+#[test]
+fn a_stopped_program_keeps_only_the_layers_that_its_points_name() {
+    let mut world = world("7d");
+    let id = world.incarnation("p").program;
+    let layers = [1, 2].map(|serial| {
+        let layer = checkpoint(&mut world, serial);
+        answer(&mut world, None);
+        layer
+    });
+    let unreported = Layer { serial: 3, ..layers[1] };
+    world.command(Command::Stop("p".into())).unwrap();
+    for _ in 0..20 {
+        world.pass(secs(1));
+        answer(&mut world, None);
+    }
+    let Layers::AndSegments { layers: spared, .. } = last_collection(&world) else { panic!() };
+    let goes = |it: Layer| is_superseded(&it.key(id), id, &spared);
+    assert_eq!([layers[0], layers[1], unreported].map(goes), [false, false, true]);
 }

@@ -145,10 +145,18 @@ fn a_rewind_across_an_upgrade_brings_back_the_old_code_and_its_fork_keeps_the_ne
 }
 
 #[test]
-fn a_program_that_has_exited_or_diverged_is_not_rewound() {
-    for outcome in [Outcome::Exited(0), Outcome::Diverged("a bit flipped".into())] {
-        let mut world = World::with_programs(1, 1, 1);
-        world.end("p0", outcome);
-        assert_eq!(world.command(rewind(None)).unwrap_err().kind, RefusalKind::Conflict);
-    }
+fn a_program_that_has_exited_is_not_rewound() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.end("p0", Outcome::Exited(0));
+    assert_eq!(world.command(rewind(None)).unwrap_err().kind, RefusalKind::Conflict);
+}
+
+#[test]
+fn a_diverged_program_is_rewound_and_what_it_leaves_does_not_run() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.end("p0", Outcome::Diverged("a bit flipped".into()));
+    let rewound = rewound(&mut world, Some(Before::Turn(TurnNumber(1))));
+    assert_eq!(rewound.program.state, ProgramState::Running);
+    assert_eq!(world.state(&rewound.fork), ProgramState::Failed);
+    assert_eq!(world.cluster.status().problems, [""; 0]);
 }

@@ -4,18 +4,21 @@
 //!   a checkpoint is displaced ─▶ its spans join the last point, or it begins a new one
 //!   a segment has been written ─▶ the spans go, and with them the hold on the logs
 //!   too old, or too large ──────▶ the oldest point goes, with its segments
+//!   too many points ────────────▶ two old ones become one, and no turn goes
 //! ```
+
+mod thinning;
 
 use std::collections::BTreeSet;
 
 use driftwood_protocol::past::{Copied, Copying, Point, Retention, Segment, join_spans};
-use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::turn::TurnNumber;
-use driftwood_protocol::{Checkpoint, History, KeyId, Layer, ModuleHash, Position, Span};
+use driftwood_protocol::{Checkpoint, History, KeyId, Layer, Lineage, ModuleHash, Position, Span};
 use serde::{Deserialize, Serialize};
 
-/// This bounds the record. They cover over a quarter of an hour of computing.
+/// These two bound the record. So many segments hold over 15 GiB.
 const POINTS_MAX: usize = 64;
+const SEGMENTS_MAX: usize = 1_024;
 /// A checkpoint's records take up to so long to replay...
 const CHECKPOINT_RAN_MS: u64 = 4_000;
 /// ...so a point that takes another after this long stays below 20 s.
@@ -53,9 +56,9 @@ struct KeptPoint {
     /// For how many checkpoints it has only spans, and since when no copy of those has succeeded.
     uncopied: u64,
     uncopied_since_ms: u64,
-    /// Set if the program has had another spec since, and no segment may have this one yet.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    old_code: Option<OldCode>,
+    /// The store has lost one of its segments, so only its shortcuts lead to the turns after that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_broken: bool,
 }
 
 impl KeptPoint {
@@ -65,20 +68,28 @@ impl KeptPoint {
         point.lineage.spans.is_empty() && point.end > Some(point.stored_until())
     }
 
+    fn record_bytes(&self) -> u64 {
+        self.point.lineage.segments.iter().map(|it| it.bytes).sum()
+    }
+
+    /// Whether a replay from its checkpoint could go on into `next`.
+    fn leads_to(&self, next: &Point) -> bool {
+        let Self { point, .. } = self;
+        (&point.uid, point.revision, point.end) == (&next.uid, next.revision, Some(next.start()))
+            && !(point.lacks_checkpoint || self.has_gap() || self.is_broken)
+    }
+
     fn takes(
         &self,
         next: &Point,
         Retention { keep_ms, size_bytes }: Retention,
         now_ms: u64,
     ) -> bool {
-        let Self { point, .. } = self;
-        let bytes: u64 = point.lineage.segments.iter().map(|it| it.bytes).sum();
-        (&point.uid, point.revision, point.end) == (&next.uid, next.revision, Some(next.start()))
-            && !(point.lacks_checkpoint || self.has_gap())
+        self.leads_to(next)
             && self.ran_ms + self.uncopied * CHECKPOINT_RAN_MS < POINT_RAN_MS
-            && bytes < POINT_RECORD_BYTES.min(size_bytes / POINTS_PER_RETENTION)
+            && self.record_bytes() < POINT_RECORD_BYTES.min(size_bytes / POINTS_PER_RETENTION)
             && now_ms.saturating_sub(self.began_ms) < keep_ms / POINTS_PER_RETENTION
-            && point.lineage.spans.len() < POINT_SPANS_MAX
+            && self.point.lineage.spans.len() < POINT_SPANS_MAX
     }
 
     fn checkpoints_mut(&mut self) -> impl Iterator<Item = &mut Checkpoint> {
@@ -123,10 +134,9 @@ impl Archive {
         self.points.iter().map(|it| it.point.module.clone()).collect()
     }
 
-    /// The `uid` of each point that has yet to be copied, and how to make its spec again.
-    pub fn old_codes(&self) -> impl Iterator<Item = (&String, &OldCode)> {
-        let waiting = self.points.iter().filter(|it| it.uncopied > 0);
-        waiting.filter_map(|it| Some((&it.point.uid, it.old_code.as_ref()?)))
+    /// Whether a segment has yet to be written for this `uid`, and so needs its spec.
+    pub fn awaits_copy_of(&self, uid: &str) -> bool {
+        self.points.iter().any(|it| it.uncopied > 0 && it.point.uid == uid)
     }
 
     /// What the store has for it alone, beside `history`.
@@ -165,22 +175,14 @@ impl Archive {
                 ran_ms: 0,
                 uncopied: 1,
                 uncopied_since_ms: now_ms,
-                old_code: None,
+                is_broken: false,
             });
         };
-        if last.ran_ms >= last.shortcuts.last().map_or(0, |it| it.1) + SHORTCUT_RAN_MS {
-            last.shortcuts.push((next.lineage.checkpoint, last.ran_ms));
-        }
+        // The copy may find an earlier segment lost, and only this checkpoint then leads to the new turns.
+        last.shortcuts.push((next.lineage.checkpoint, last.ran_ms));
         join_spans(&mut last.point.lineage.spans, &next.lineage.spans);
         last.uncopied_since_ms = if last.uncopied == 0 { now_ms } else { last.uncopied_since_ms };
         (last.point.end, last.ended_ms, last.uncopied) = (next.end, now_ms, last.uncopied + 1);
-        self.keep_shortcuts(SHORTCUTS_MAX);
-    }
-
-    /// The spec with this `uid` is being replaced, and can be made again from `code`.
-    pub fn note_old_code(&mut self, uid: &str, code: Option<&OldCode>) {
-        let waiting = self.points.iter_mut().filter(|it| it.uncopied > 0 && it.point.uid == uid);
-        waiting.for_each(|it| it.old_code = code.cloned());
     }
 
     /// A rewind has gone back to just before this turn.
@@ -190,29 +192,48 @@ impl Archive {
         }
     }
 
-    /// Drops the oldest points, until the rest are within `retention`.
+    /// Thins and drops the oldest points, until the rest are within `retention`.
     pub fn trim(&mut self, retention: Option<Retention>, history: &History, now_ms: u64) {
+        retention.into_iter().for_each(|it| self.thin(it));
         let size_bytes = retention.map_or(0, |it| it.size_bytes);
         while let Some(expires_ms) = self.expires_ms(retention) {
             let has_expired = retention.is_none() || expires_ms <= now_ms;
-            if !has_expired && self.points.len() <= POINTS_MAX && self.bytes(history) <= size_bytes
-            {
+            let fits = self.points.len() <= POINTS_MAX && self.segments().count() <= SEGMENTS_MAX;
+            if !has_expired && fits && self.bytes(history) <= size_bytes {
                 return;
             }
             if has_expired || self.points.len() > 1 || self.points[0].shortcuts.is_empty() {
                 self.points.remove(0);
             } else {
-                self.keep_shortcuts(0);
+                self.points[0].shortcuts.clear();
             }
             // A segment that was written for nothing must go too, and no later one may come to condemn it.
             self.next_serial += u64::from(self.points.is_empty());
         }
     }
 
-    fn keep_shortcuts(&mut self, mut count: usize) {
-        for KeptPoint { shortcuts, .. } in self.points.iter_mut().rev() {
-            shortcuts.drain(..shortcuts.len().saturating_sub(count));
-            count -= shortcuts.len();
+    /// Of the checkpoints whose records have been copied, only the last few that are far enough apart stay.
+    fn drop_spare_shortcuts(&mut self) {
+        let mut room = SHORTCUTS_MAX;
+        for kept in self.points.iter_mut().rev().filter(|it| !it.is_broken) {
+            let (stored_until, mut last_ms) = (kept.point.stored_until(), 0);
+            let copied = kept.shortcuts.partition_point(|it| it.0.chunks < stored_until);
+            let waiting = kept.shortcuts.split_off(copied);
+            kept.shortcuts.retain(|&(_, ran_ms)| {
+                let is_apart = ran_ms >= last_ms + SHORTCUT_RAN_MS;
+                last_ms = if is_apart { ran_ms } else { last_ms };
+                is_apart
+            });
+            kept.shortcuts.drain(..kept.shortcuts.len().saturating_sub(room));
+            room -= kept.shortcuts.len();
+            kept.shortcuts.extend(waiting.into_iter().filter(|_| kept.uncopied > 0));
+        }
+    }
+
+    /// The point that has this segment takes no more, so that later turns do not depend on it.
+    pub fn handle_lost_segment(&mut self, serial: u64) {
+        for KeptPoint { point, is_broken, .. } in &mut self.points {
+            *is_broken |= point.lineage.segments.iter().any(|it| it.serial == serial);
         }
     }
 
@@ -247,8 +268,8 @@ impl Archive {
 
 /// Writing segments.
 impl Archive {
-    /// The next to write: for the oldest spans, or else in place of one that is under a key before the `current`.
-    /// The order lacks its ticket, its program and its spec.
+    /// The next to write: for the oldest spans, or else in place of one that is under a key before the `current`, or
+    /// of two that thinning has brought together. The order lacks its ticket, its program and its spec.
     pub fn next_copy(&self, current: KeyId) -> Option<Copying> {
         let order = |point: &Point, merged: &[Segment], spans: &[Span], from, end| Copying {
             serial: self.next_serial,
@@ -259,20 +280,25 @@ impl Archive {
             end,
             ..Copying::default()
         };
-        if let Some(KeptPoint { point, .. }) = self.points.iter().find(|it| it.uncopied > 0) {
-            let merged = worth_merging(&point.lineage.segments);
-            return Some(order(
-                point,
-                merged,
-                &point.lineage.spans,
-                point.stored_until(),
-                point.end,
-            ));
+        if let Some(KeptPoint { point, is_broken, .. }) =
+            self.points.iter().find(|it| it.uncopied > 0)
+        {
+            let Lineage { segments, spans, .. } = &point.lineage;
+            let segments = if *is_broken { &[][..] } else { segments };
+            let merged = worth_merging(segments);
+            let checked = segments[..segments.len() - merged.len()].to_vec();
+            return Some(Copying {
+                checked,
+                ..order(point, merged, spans, point.stored_until(), point.end)
+            });
         }
-        self.points.iter().find_map(|KeptPoint { point, .. }| {
+        let under_old_key = self.points.iter().find_map(|KeptPoint { point, .. }| {
             let old = point.lineage.segments.iter().find(|it| it.key_id < current)?;
-            Some(order(point, std::slice::from_ref(old), &[], old.chunks.end, Some(old.chunks.end)))
-        })
+            Some((point, std::slice::from_ref(old)))
+        });
+        let (point, segments) = under_old_key.or_else(|| self.segments_to_join())?;
+        let end = segments.last()?.chunks.end;
+        Some(order(point, segments, &[], end, Some(end)))
     }
 
     /// Anything may have been dropped or added since the `order`.
@@ -317,6 +343,7 @@ impl Archive {
         if kept.uncopied == 0 && kept.point.lineage.segments.is_empty() {
             self.points.remove(index);
         }
+        self.drop_spare_shortcuts();
     }
 }
 

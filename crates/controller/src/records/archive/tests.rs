@@ -85,7 +85,7 @@ fn ten_thousand_checkpoints_leave_a_small_record_and_each_byte_is_written_a_few_
 }
 
 #[test]
-fn points_go_by_age_by_size_and_by_count_oldest_first() {
+fn points_go_by_age_by_size_and_if_they_cannot_be_thinned_by_count_oldest_first() {
     let (mut archive, history) = (Archive::default(), History::default());
     for day in 0..10 {
         archive.extend(displaced(day, 100 << 20), WEEK, day * DAY_MS);
@@ -154,4 +154,53 @@ fn every_segment_is_written_again_under_a_new_key_and_a_lost_one_is_passed_over(
     assert_eq!(archive.next_copy(KeyId(2)), None);
     assert_eq!(Vec::from_iter(archive.segments().map(|it| it.serial)), [3, 1, 4]);
     assert_is_whole(&archive, 30);
+}
+
+/// Copies the new records, and does whatever else is due.
+fn settle(archive: &mut Archive, bytes: u64, ran_ms: u64, now_ms: u64) {
+    copy(archive, bytes, ran_ms);
+    archive.trim(Some(WEEK), &History::default(), now_ms);
+    while archive.next_copy(KEY).is_some() {
+        copy(archive, 0, 0);
+    }
+}
+
+#[test]
+fn hours_of_computing_keep_every_turn_in_a_small_record_and_old_ones_still_go_with_age() {
+    const CHECKPOINTS: u64 = 3_000;
+    for apart_ms in [4_000, 6 * DAY_MS / CHECKPOINTS] {
+        let mut archive = Archive::default();
+        for n in 0..CHECKPOINTS {
+            archive.extend(displaced(n, 1 << 20), WEEK, n * apart_ms);
+            settle(&mut archive, 200_000, 4_000, n * apart_ms);
+        }
+        assert_is_whole(&archive, 10 * CHECKPOINTS);
+        assert_eq!((starts(&archive)[0], starts(&archive).len()), (0, POINTS_MAX));
+        assert!(archive.segments().count() <= 4 * POINTS_MAX);
+        let ran = Vec::from_iter(archive.points.iter().map(|it| it.ran_ms));
+        assert!(ran[40..].iter().all(|it| *it <= 20_000), "{ran:?}");
+        assert!(ran.iter().all(|it| *it <= 2 * CHECKPOINTS * 4_000 / 40), "{ran:?}");
+        assert!(archive.points.iter().all(|it| it.ended_ms - it.began_ms <= WEEK.keep_ms / 8));
+    }
+}
+
+#[test]
+fn the_turns_after_a_lost_segment_keep_a_checkpoint_of_their_own() {
+    for (first_bytes, is_merged) in [(1_000, true), (1 << 20, false)] {
+        let mut archive = Archive::default();
+        archive.extend(displaced(0, 1), WEEK, 0);
+        copy(&mut archive, first_bytes, 1);
+        archive.extend(displaced(1, 1), WEEK, 0);
+        let order = archive.next_copy(KEY).unwrap();
+        let read = if is_merged { &order.merged } else { &order.checked };
+        archive.handle_lost_segment(read[0].serial);
+        let rest = copied(&Copying { merged: Vec::new(), ..order.clone() }, 1, 1, KEY);
+        archive.handle_copied(&order, rest, KEY, 0);
+        for n in 2..20 {
+            archive.extend(displaced(n, 1), WEEK, 0);
+            settle(&mut archive, 1, 600, 0);
+        }
+        assert_eq!(starts(&archive), [0, 20]);
+        assert_eq!(Vec::from_iter(archive.checkpoints().map(|it| it.chunks))[..3], [0, 10, 20]);
+    }
 }

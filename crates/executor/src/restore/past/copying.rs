@@ -38,6 +38,11 @@ impl Restorer {
         let ran_ms = millis(if found.has_read_logs { measured + RAN_AT_MOST } else { measured });
 
         let _turn = self.copying.writes.acquire().await;
+        for segment in &order.checked {
+            self.layers.meters.store_requests.add(1);
+            let first_byte = self.layers.cache.store().get_part(&segment.key(program), 0..1).await;
+            first_byte.err().map(unread).inspect(|why| self.report_if_lost(program, segment, why));
+        }
         let mut contents = self.merge(order).await?;
         for mut block in found.blocks {
             contents.notes.append(&mut block.notes);

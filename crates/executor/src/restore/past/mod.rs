@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::Error;
-use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::control::{Incarnation, Report};
 use driftwood_protocol::envelope::Unreadable;
 use driftwood_protocol::past::{Past, Segment};
 use driftwood_protocol::trace::Unread;
@@ -102,7 +102,14 @@ impl Restorer {
     ) -> Result<Contents, Unread> {
         self.layers.meters.store_requests.add(1);
         let object = self.layers.cache.store().get(&segment.key(program)).await;
-        self.open_segment(object.map_err(unread)?, segment, work).await
+        let contents = async { self.open_segment(object.map_err(unread)?, segment, work).await };
+        contents.await.inspect_err(|why| self.report_if_lost(program, segment, why))
+    }
+
+    fn report_if_lost(&self, program: ProgramId, segment: &Segment, why: &Unread) {
+        if matches!(why, Unread::Lost(_)) {
+            self.outbox.report(Report::SegmentLost(program, segment.serial));
+        }
     }
 
     async fn open_segment(

@@ -12,13 +12,15 @@ use tokio::time::Instant;
 
 use super::{STORED, Wanted};
 use crate::history::block::Block;
-use crate::restore::{Failed, Replica, Restorer};
+use crate::restore::{Failed, Replica, RestoreError, Restorer};
 use crate::scheduler::Work;
 
 /// A turn that has computed for longer is shown as far as it can be replayed in this time.
 const TURN_REPLAYED_FOR: Duration = Duration::from_secs(8);
 /// The clock is looked at after so many chunks of the turn.
 const CHUNKS_AT_ONCE: usize = 16;
+/// Progress is told after so many chunks before it. A guest that only computes has many seconds in one block.
+const EARLIER_CHUNKS_AT_ONCE: usize = 64;
 
 /// A replay on its way through a turn.
 struct Reading<'a> {
@@ -105,8 +107,11 @@ impl Restorer {
             chunks.retain(|it| rest.contains(&it.1.sequence));
             let own =
                 chunks.split_off(chunks.partition_point(|it| it.1.sequence < reading.turn.start));
-            if !chunks.is_empty() {
-                self.replay(spec, &mut reading.replica, STORED, chunks).await.map_err(cannot)?;
+            for some in chunks.chunks(EARLIER_CHUNKS_AT_ONCE) {
+                self.replay(spec, &mut reading.replica, STORED, some.to_vec())
+                    .await
+                    .map_err(cannot)?;
+                reading.tell_progress();
             }
             for some in own.chunks(CHUNKS_AT_ONCE) {
                 if reading.may_go_on() {
@@ -115,8 +120,7 @@ impl Restorer {
                         .map_err(cannot)?;
                 }
             }
-            let (done, all) = (reading.replica.restored.chunks, reading.turn.end);
-            (reading.tell)(done - reading.from, all - reading.from);
+            reading.tell_progress();
         }
         Ok(())
     }
@@ -127,6 +131,10 @@ impl Reading<'_> {
     fn rest(&self) -> Option<Range<u64>> {
         Some(self.replica.restored.chunks..self.turn.end)
             .filter(|it| !it.is_empty() && !self.is_out_of_time)
+    }
+
+    fn tell_progress(&self) {
+        (self.tell)(self.replica.restored.chunks - self.from, self.turn.end - self.from);
     }
 
     /// More of the turn is about to be replayed.
@@ -141,5 +149,10 @@ impl Reading<'_> {
 }
 
 fn cannot(failed: Failed) -> Unread {
-    Unread::Lost(format!("it cannot be replayed: {}", failed.error))
+    let why = format!("it cannot be replayed: {}", failed.error);
+    match failed.error {
+        RestoreError::Diverged { .. } => Unread::Diverged(why),
+        error if error.may_pass() => Unread::Unavailable(why),
+        _ => Unread::Lost(why),
+    }
 }

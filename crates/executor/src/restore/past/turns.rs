@@ -70,9 +70,12 @@ impl Restorer {
 
     async fn get_index(&self, program: ProgramId, segment: &Segment) -> Result<Notes, Unread> {
         let (key, bytes) = (segment.key(program), segment.index_bytes.try_into().unwrap_or(0));
-        let (_, index) =
-            self.layers.cache.store().get_part(&key, 0..bytes).await.map_err(unread)?;
-        self.scheduler.run(Work::Restore, move || decode_index(&index)).await.map_err(damaged)
+        let read = async {
+            let (_, index) =
+                self.layers.cache.store().get_part(&key, 0..bytes).await.map_err(unread)?;
+            self.scheduler.run(Work::Restore, move || decode_index(&index)).await.map_err(damaged)
+        };
+        read.await.inspect_err(|why| self.report_if_lost(program, segment, why))
     }
 
     async fn read_notes(

@@ -203,4 +203,6 @@ pub(crate) enum Record<'a> {
         used: u64,
         last_of_timer: u64,
     },
+    /// From level 4 on. Holds `Firings`.
+    Fired(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -21,7 +21,7 @@ pub(crate) use self::dialogue::final_head;
 use self::http::Connection;
 use self::keys::EffectKeys;
 pub(crate) use self::streams::{
-    ALL_ABSENT_BYTES, Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams,
+    ALL_ABSENT_BYTES, Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams, last_of_keys,
 };
 use super::{Error, Grants, MAX_WRITE_BYTES};
 use crate::format::{Convert, Malformed, convert, require, stored};

@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 
+use driftwood_protocol::rewind::Firings;
+
 use super::cron::next_time;
 use crate::format::{self, Convert, Malformed, stored};
-use crate::host::{Alarm, Arrival, Instant};
+use crate::host::{Alarm, Arrival, Instant, hash_of_alarm};
 use crate::record::Record;
 use crate::recorder::live::WALL_JUMP_NS;
 use crate::recorder::{Mode, Recorder, nanos};
@@ -68,7 +70,12 @@ impl Recorder {
                 Some(due_ms) => self.set_alarm(id, &Alarm { due_ms, ..alarm }),
                 None => self.admit_own(Record::RemoveAlarm { id }),
             }
+            self.note_firings(&Firings::of(hash_of_alarm(id), now_ms).store());
         }
+    }
+
+    fn note_firings(&mut self, firings: &stored::Firings) {
+        self.admit_own(Record::Fired(&format::encode(firings)));
     }
 
     /// Old code that is giving its state fires none, since that state would not know of it.
@@ -99,7 +106,11 @@ impl Recorder {
 /// Upgrades.
 impl Recorder {
     pub fn carry_alarms(&self) -> Vec<u8> {
-        format::encode::<stored::Alarms>(&self.state.host.alarms.store())
+        let host = &self.state.host;
+        format::encode::<(stored::Alarms, stored::Firings)>(&(
+            host.alarms.store(),
+            host.firings.store(),
+        ))
     }
 
     pub fn await_old_alarms(&mut self) {
@@ -107,7 +118,8 @@ impl Recorder {
     }
 
     pub fn inherit_alarms(&mut self, carried: &[u8]) -> Result<(), Malformed> {
-        let stored::Alarms { all } = format::decode_whole(carried)?;
+        let (stored::Alarms { all }, firings) = format::decode_whole(carried)?;
+        self.note_firings(&firings);
         self.set_trial(Trial::Inheriting(Convert::load(Vec::from_iter(all))?));
         Ok(())
     }

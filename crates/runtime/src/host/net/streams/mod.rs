@@ -36,6 +36,7 @@ use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
 pub(crate) use self::handover::Carried;
 use self::outgoing::Outgoing;
 use self::parents_calls::ParentsCalls;
+pub(crate) use self::parents_calls::last_of_keys;
 pub(crate) use self::resting::RestingStreams;
 pub(crate) use self::resumables::ALL_ABSENT_BYTES;
 use self::resumables::Resumables;

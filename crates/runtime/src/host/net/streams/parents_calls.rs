@@ -74,6 +74,14 @@ struct KeptAnswer {
     ended_at: Option<Instant>,
 }
 
+/// So many of the last `keys`, the latest last. They are in about the order in which their calls came.
+pub(crate) fn last_of_keys(mut keys: Vec<String>, count: usize) -> Vec<String> {
+    if let Some(newest) = keys.last().cloned() {
+        keys.sort_by_key(|it| if is_earlier_key(&newest, it) { number_of(it) } else { 0 });
+    }
+    keys.split_off(keys.len().saturating_sub(count))
+}
+
 impl ParentsCalls {
     pub fn handle_output(&mut self, stream: Key, bytes: &[u8]) {
         if !self.open.contains_key(&stream) {
@@ -134,11 +142,7 @@ impl ParentsCalls {
     pub fn last_keys(&self, count: usize) -> Vec<String> {
         let all =
             self.forgotten.iter().chain(&self.ended).chain(self.open.values().map(|it| &it.key));
-        let mut keys = Vec::from_iter(all.cloned());
-        if let Some(newest) = keys.last().cloned() {
-            keys.sort_by_key(|it| if is_earlier_key(&newest, it) { number_of(it) } else { 0 });
-        }
-        keys.split_off(keys.len().saturating_sub(count))
+        last_of_keys(all.cloned().collect(), count)
     }
 
     /// The guest has had these calls and all before them, in a past that it has left behind.
@@ -388,7 +392,7 @@ impl Streams {
         format::encode(&stored::EndedCalls { keys, forgotten: forgotten.clone(), names })
     }
 
-    pub(super) fn inherit_parents_calls(&mut self, carried: &[u8]) -> Result<(), InvalidArrival> {
+    pub fn inherit_parents_calls(&mut self, carried: &[u8]) -> Result<(), InvalidArrival> {
         let stored::EndedCalls { keys, forgotten, names } = format::decode_whole(carried)?;
         self.resumables.load_names(names)?;
         self.parents_calls.forgotten = forgotten;

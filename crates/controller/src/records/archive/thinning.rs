@@ -1,0 +1,55 @@
+//! Keeps a long history's record small. An old point gives its checkpoint up, and its records join the point before.
+//!
+//! Its turns are then replayed from further back, and take longer to read.
+
+use driftwood_protocol::past::{Point, Retention, Segment};
+
+use super::{Archive, KeptPoint, POINT_RECORD_BYTES, POINTS_MAX, POINTS_PER_RETENTION};
+
+/// The newest points stay as they are, since their turns are read the most.
+const UNTHINNED_POINTS: usize = 24;
+/// A point that takes no more has its segments joined until it has so few, or until they are large.
+const CLOSED_SEGMENTS_MAX: usize = 4;
+
+impl Archive {
+    /// Always joins the two neighbours that are quickest to replay, which keeps the slowest reading short.
+    pub(super) fn thin(&mut self, retention: Retention) {
+        while self.points.len() > POINTS_MAX {
+            let pairs = self.points[..self.points.len() - UNTHINNED_POINTS].windows(2).enumerate();
+            let cheapest = pairs
+                .filter(|(_, it)| it[0].may_absorb(&it[1], retention))
+                .min_by_key(|(_, it)| it[0].ran_ms.saturating_add(it[1].ran_ms));
+            let Some((index, _)) = cheapest else { return };
+            let later = self.points.remove(index + 1);
+            self.points[index].absorb(later);
+        }
+    }
+
+    /// The smallest two neighbours in a point that has too many.
+    pub(super) fn segments_to_join(&self) -> Option<(&Point, &[Segment])> {
+        let closed = self.points.split_last()?.1.iter().filter(|it| !it.is_broken);
+        let mut crowded = closed.filter(|it| it.point.lineage.segments.len() > CLOSED_SEGMENTS_MAX);
+        crowded.find_map(|KeptPoint { point, .. }| {
+            let bytes = |pair: &&[Segment]| pair[0].bytes + pair[1].bytes;
+            let pair = point.lineage.segments.windows(2).min_by_key(bytes)?;
+            (bytes(&pair) <= POINT_RECORD_BYTES).then_some((point, pair))
+        })
+    }
+}
+
+impl KeptPoint {
+    /// The two would go together, so they must still be a small part of `keep` and of `size`.
+    fn may_absorb(&self, next: &Self, Retention { keep_ms, size_bytes }: Retention) -> bool {
+        self.leads_to(&next.point)
+            && self.uncopied + next.uncopied == 0
+            && !next.is_broken
+            && self.record_bytes() + next.record_bytes() <= size_bytes / POINTS_PER_RETENTION
+            && next.ended_ms.saturating_sub(self.began_ms) <= keep_ms / POINTS_PER_RETENTION
+    }
+
+    fn absorb(&mut self, next: Self) {
+        self.point.lineage.segments.extend(next.point.lineage.segments);
+        (self.point.end, self.ended_ms) = (next.point.end, next.ended_ms);
+        self.ran_ms = self.ran_ms.saturating_add(next.ran_ms);
+    }
+}
