@@ -25,7 +25,7 @@ class Host:
     name: str
     rack: str
     roles: list
-    executor_flags: list = field(default_factory=list)
+    flags: list = field(default_factory=list)
     # How many it runs of a role, if more than one.
     counts: dict[str, int] = field(default_factory=dict)
     # Its lab's, if that is not the first that was packed.
@@ -177,8 +177,9 @@ class Kit:
             # Users are on the anchor's own machine, and come without TLS. Its other ports keep theirs.
             "anchor": ["--listen", f"{at}:{8000 + 2 * index}", "--link-listen", f"{at}:{8001 + 2 * index}", "--insecure"]
             + ["--metrics-listen", f"{at}:{ANCHOR_METRICS_PORT + index}"],
-            "executor": ["--listen", f"{at}:{7400 + index}", *host.executor_flags],
+            "executor": ["--listen", f"{at}:{7400 + index}"],
         }[role]
+        flags += host.flags if role == ("executor" if "executor" in host.roles else host.roles[0]) else []
         identity = ["--name", host.nodes(role)[index], "--rack", host.rack, "--advertise", host.name]
         return [self.path / "driftwood", "node", role, *identity, "--dir", directory, *flags]
 

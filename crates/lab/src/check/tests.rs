@@ -234,6 +234,13 @@ fn a_failed_turn_is_a_reset_unless_its_own_anchor_died() {
 }
 
 #[test]
+fn overload_excuses_a_refusal_only_until_the_harness_has_greeted_its_user() {
+    let (play, text) = (Play::new(), "there is no room for another turn just now");
+    History::default().handle_refusal("anchor-0", 503, text, play.now).unwrap();
+    assert_breach(play.history.handle_refusal("anchor-0", 503, text, play.now), Breach::Reset);
+}
+
+#[test]
 fn a_user_may_be_turned_away_only_with_503_and_only_by_an_anchor_that_is_going() {
     let mut play = Play::new();
     play.expect_death("anchor-0");
