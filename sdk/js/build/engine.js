@@ -11,6 +11,7 @@ import { componentNew, preview1AdapterReactorPath } from "@bytecodealliance/jco"
 import { saveFewerStacks } from "./promises.js";
 import { repairBindings } from "./repairs.js";
 import { PREPARED, takeSnapshot } from "./snapshot.js";
+import { exposeInflate } from "./zlib.js";
 
 const LIBRARY = new URL("../../node_modules/@bytecodealliance/componentize-js/lib/", import.meta.url);
 const FEATURES = ["stdio", "random", "clocks", "http"];
@@ -21,7 +22,7 @@ export async function prepareEngine() {
   const { splicer } = await import(new URL("spidermonkey-embedding-splicer.js", LIBRARY));
   const stock = await readFile(new URL("starlingmonkey_embedding.wasm", LIBRARY));
   const { wasm, jsBindings, exports, imports } = splicer.spliceBindings(saveFewerStacks(stock), FEATURES, ...WORLD, false);
-  await writeFile(PREPARED.engine, wasm);
+  await writeFile(PREPARED.engine, exposeInflate(wasm, stock));
   await writeFile(PREPARED.bindings, await repairBindings(jsBindings));
   await writeFile(PREPARED.environment, JSON.stringify(describe(exports, imports)));
 

@@ -13,6 +13,7 @@ const EDITS = {
     replace(compareHiddenState(source), /val1 == val2/, "$& || Object.is(val1, val2)", "the loose comparison, which must take NaN for itself"),
   "buffer/index.js": failAsNodeDoes,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
+  "pako/dist/pako.mjs": (source) => replace(source, /while \(--len >= 0\) buf\[len\] = 0;/g, "buf.fill(0);", "the clearing of tables"),
   "unenv/dist/runtime/node/url.mjs": (source) => replace(source, /let urlParseWarned = false/, "let urlParseWarned = true", "the warning about `parse`"),
   "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(inheritAsIterator(countReads(source)))),
   "whatwg-url-minimum/dist/whatwg-url-minimum.mjs": decodeAroundBadBytes,

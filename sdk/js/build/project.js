@@ -12,6 +12,7 @@ import { namedCalls } from "./calls.js";
 import { withLeftOverBuilds } from "./left-over-builds.js";
 import { splitBundle } from "./split.js";
 import { ownVariables } from "./variables.js";
+import { pakoOnEngine } from "./zlib.js";
 
 const CONDITIONS = ["workerd", "worker"];
 
@@ -73,7 +74,7 @@ function options(main, unresolved, forNode) {
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
     // guest/entry.js sets this.
     define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename", ...INTL },
-    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, awsOverHttp1, namedCalls, ownVariables(main), buildsForNode(forNode), secondChance(unresolved)],
+    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, awsOverHttp1, namedCalls, pakoOnEngine, ownVariables(main), buildsForNode(forNode), secondChance(unresolved)],
     // The bundler renames a function or a class whose name is taken. See rewrite.js.
     keepNames: true,
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.

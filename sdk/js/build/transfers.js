@@ -1,4 +1,4 @@
-// The bindings of the calls that are made for every streamed event. The build puts them in place of
+// The bindings of the calls that are made for every streamed event, or in loops. The build puts them in place of
 // the generated ones, which make several views of memory and other objects for each call.
 //
 // A result is a byte that is 1 for an error, and then its value. wit/world.wit has the types.
@@ -17,10 +17,13 @@
 export function transfers({ memory, allocate, free, Bytes, failure }) {
   const PIECE_BYTES = 64 << 10;
   const EVENTS = { acceptable: 0, readable: 1, writable: 2 };
-  const outgoing = allocate(0, 0, 1, PIECE_BYTES);
+  /** Two of guest/bytes.js's `CALL_BYTES`, which is more than any other call takes. */
+  const OUTGOING_BYTES = 256 << 10;
+  const outgoing = allocate(0, 0, 1, OUTGOING_BYTES);
   let bytes = new Bytes(memory.buffer);
   let words = new Uint32Array(memory.buffer);
   let viewedBytes = bytes.length;
+  const lists = new Bytes(memory.buffer, outgoing, OUTGOING_BYTES);
 
   /** Memory grows but never moves, so older views are only too short. */
   function viewAll() {
@@ -63,6 +66,36 @@ export function transfers({ memory, allocate, free, Bytes, failure }) {
       free(result);
       if (isError) throw failure();
       return isTaken;
+    },
+
+    /** @type {(call: Import) => (one: Uint8Array, other: Uint8Array) => number} */
+    compare: (call) => (one, other) => {
+      const { length } = one;
+      lists.set(one);
+      lists.set(other, length);
+      return call(outgoing, length, outgoing + length, other.length);
+    },
+
+    /** @type {(call: Import) => (isBackward: boolean, needle: Uint8Array, haystack: Uint8Array) => number} */
+    find: (call) => (isBackward, needle, haystack) => {
+      const { length } = needle;
+      lists.set(needle);
+      lists.set(haystack, length);
+      return call(isBackward ? 1 : 0, outgoing, length, outgoing + length, haystack.length);
+    },
+
+    /** @type {(call: Import) => (algorithm: number, step: number, key: Uint8Array, state: Uint8Array, data: Uint8Array) => Uint8Array} */
+    hash: (call) => (algorithm, step, key, state, data) => {
+      const stateAt = key.length;
+      const dataAt = stateAt + state.length;
+      if (stateAt > 0) lists.set(key);
+      if (dataAt > stateAt) lists.set(state, stateAt);
+      lists.set(data, dataAt);
+      const result = call(algorithm, step, outgoing, stateAt, outgoing + stateAt, dataAt - stateAt, outgoing + dataAt, data.length);
+      if (result + 8 > viewedBytes) viewAll();
+      const next = takeList(result);
+      free(result);
+      return next;
     },
 
     /** @type {(call: Import) => (event: { tag: keyof typeof EVENTS, val?: number }) => void} */

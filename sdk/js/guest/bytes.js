@@ -2,6 +2,9 @@
 
 const MAX_ARGUMENTS = 8192;
 
+/** How much the host is given to compute on at once. */
+export const CALL_BYTES = 128 << 10;
+
 const encoder = new TextEncoder();
 
 export const isBinary = (value) => ArrayBuffer.isView(value) || value instanceof ArrayBuffer;

@@ -1,51 +1,95 @@
 // Gzip and deflate, for `node:zlib` and the web's compression streams.
+//
+// A package compresses, since it gives the same bytes as the zlib of Node.js, and the engine's does not.
 
-import { Deflate, Inflate, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "pako";
+import { Deflate, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "pako";
+
+import { concat, viewOf } from "./bytes.js";
+import { GZIP, Inflater, OUTPUT_BYTES, Z_BUF_ERROR, Z_NEED_DICT, Z_OK, Z_STREAM_END, ZLIB } from "./inflate.js";
 
 export { Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH };
 
-/** To zlib, 16 more `windowBits` mean gzip, and 32 more mean either format. */
 export const FORMATS = {
-  Deflate: [Deflate, {}],
-  DeflateRaw: [Deflate, { raw: true }],
-  Gzip: [Deflate, { gzip: true }],
-  Gunzip: [Inflate, { windowBits: 15 + 16 }],
-  Inflate: [Inflate, { windowBits: 15 }],
-  InflateRaw: [Inflate, { raw: true }],
-  Unzip: [Inflate, { windowBits: 15 + 32 }],
+  Deflate: [openDeflater, {}],
+  DeflateRaw: [openDeflater, { raw: true }],
+  Gzip: [openDeflater, { gzip: true }],
+  Gunzip: [openInflater, GZIP],
+  Inflate: [openInflater, ZLIB],
+  InflateRaw: [openInflater, 0],
+  Unzip: [openInflater, GZIP | ZLIB],
 };
 
 const GZIP_FIRST_BYTE = 0x1f;
+const ADLER_MODULUS = 65521;
 const ERROR_CODES = { 2: "Z_NEED_DICT", "-2": "Z_STREAM_ERROR", "-3": "Z_DATA_ERROR", "-4": "Z_MEM_ERROR", "-5": "Z_BUF_ERROR" };
 
+const failure = (message, errno) => Object.assign(new Error(message), { errno, code: ERROR_CODES[errno] });
+
 /** How much input a stream takes before it looks for room again. Inflating can make a thousand times as much of it. */
-export const stepBytes = ([Codec]) => (Codec === Inflate ? 512 : Infinity);
+export const stepBytes = ([open]) => (open === openInflater ? 512 : Infinity);
 
 /** Returns a function that takes some input, and gives `emit` the output that is ready, or only whole pieces if it `hasMore`. */
-export function openCodec([Codec, format], options, emit) {
-  const isSetting = ([name, value]) => /^(dictionary|level|memLevel|strategy|windowBits)$/.test(name) && value !== undefined;
-  const settings = { ...Object.fromEntries(Object.entries(options ?? {}).filter(isSetting)), ...format };
+export function openCodec([open, format], options, emit) {
   let room = options?.maxOutputLength ?? Infinity;
-  const onData = (bytes) => {
+  return open(format, options ?? {}, (bytes) => {
     if ((room -= bytes.length) < 0) throw new RangeError("the output is longer than maxOutputLength");
-    if (bytes.length > 0) emit(bytes.slice());
+    if (bytes.length > 0) emit(bytes);
+  });
+}
+
+function openDeflater(format, options, emit) {
+  const isSetting = ([name, value]) => /^(dictionary|level|memLevel|strategy|windowBits)$/.test(name) && value !== undefined;
+  const deflater = new Deflate({ ...Object.fromEntries(Object.entries(options).filter(isSetting)), ...format });
+  deflater.onData = (bytes) => emit(bytes.slice());
+  return (bytes, flush) => {
+    deflater.push(bytes, flush);
+    if (deflater.err) throw failure(deflater.msg, deflater.err);
   };
-  const open = () => Object.assign(new Codec(settings), { onData });
-  let codec = open();
-  let isGzip;
-  return (bytes, flush, hasMore = false) => {
-    // A gzip file may have several members, and zeros after the last. The package goes on to the
-    // next member only if that starts in the piece in which the one before it ends.
-    if (Codec === Inflate && bytes.length > 0) {
-      isGzip ??= settings.windowBits > 15 && bytes[0] === GZIP_FIRST_BYTE;
-      if (isGzip && codec.ended && !codec.err && codec.strm.avail_in === 0) {
-        if (bytes[0] === 0) isGzip = false;
-        else codec = open();
+}
+
+function openInflater(wrap, options, emit) {
+  const dictionary = options.dictionary === undefined ? undefined : viewOf(options.dictionary);
+  let [inflater, status, parts, heldBytes] = [new Inflater(wrap), Z_OK, [], 0];
+  let mayHaveMembers;
+  if (dictionary && wrap === 0) inflater.setDictionary(dictionary);
+
+  const emitHeld = () => {
+    const held = concat(parts);
+    [parts, heldBytes] = [[], 0];
+    emit(held);
+  };
+
+  return (input, flush, hasMore = false) => {
+    if (input.length > 0) mayHaveMembers ??= wrap & GZIP && input[0] === GZIP_FIRST_BYTE;
+    for (let bytes = viewOf(input), isFull = false; bytes.length > 0 || isFull; ) {
+      if (status === Z_STREAM_END) {
+        // A gzip file may have several members, and zeros after the last.
+        mayHaveMembers &&= bytes[0] !== 0;
+        if (!mayHaveMembers) break;
+        [inflater, status] = [new Inflater(wrap), Z_OK];
       }
+      if (status === Z_OK) status = inflater.step(bytes, OUTPUT_BYTES - heldBytes);
+      if (status === Z_NEED_DICT) {
+        if (!dictionary?.length) throw failure("Missing dictionary", status);
+        if (adler32(dictionary) !== inflater.checksum) throw failure("Bad dictionary", status);
+        inflater.setDictionary(dictionary);
+        status = Z_OK;
+      }
+      if (status === Z_BUF_ERROR) status = Z_OK;
+      if (status < 0) throw failure(inflater.message, status);
+      bytes = bytes.subarray(inflater.taken);
+      heldBytes += inflater.output.length;
+      if (inflater.output.length > 0) parts.push(inflater.output.slice());
+      isFull = heldBytes === OUTPUT_BYTES && status === Z_OK;
+      if (heldBytes === OUTPUT_BYTES) emitHeld();
     }
-    // Left to itself, the package holds back what it has inflated until it has 64 KiB.
-    codec.push(bytes, flush === Z_NO_FLUSH && Codec === Inflate && !hasMore ? Z_SYNC_FLUSH : flush);
-    if (codec.err) throw Object.assign(new Error(codec.msg), { errno: codec.err, code: ERROR_CODES[codec.err] });
-    if (flush === Z_FINISH && !codec.ended) throw Object.assign(new Error("unexpected end of file"), { errno: -5, code: "Z_BUF_ERROR" });
+    if (!hasMore && heldBytes > 0) emitHeld();
+    if (flush === Z_FINISH && status !== Z_STREAM_END) throw failure("unexpected end of file", Z_BUF_ERROR);
   };
+}
+
+function adler32(bytes) {
+  let [sum, sumOfSums] = [1, 0];
+  for (const byte of bytes) sumOfSums = (sumOfSums + (sum = (sum + byte) % ADLER_MODULUS)) % ADLER_MODULUS;
+  return sumOfSums * 2 ** 16 + sum;
 }

@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Call, Function, Resources, Stop};
 use super::{
-    cli, clocks, egress, files, filesystem, handles, http, ingress, names, poll, posix, random,
-    sockets, stacks, stdio, streams,
+    bytes, cli, clocks, egress, files, filesystem, handles, http, ingress, names, poll, posix,
+    random, sockets, stacks, stdio, streams,
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
@@ -40,6 +40,7 @@ struct Binding {
 pub(crate) fn is_served(interface: &str) -> bool {
     [
         DROP.0,
+        bytes::INTERFACE,
         egress::INTERFACE,
         files::INTERFACE,
         ingress::INTERFACE,
@@ -82,6 +83,7 @@ impl Binding {
         let (package, rest) = name.split_once('/').unwrap_or(("", &name));
         let function = match package {
             "driftwood:host" => [
+                bytes::find,
                 egress::find,
                 files::find,
                 http::fetch::find,

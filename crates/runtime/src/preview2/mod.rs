@@ -4,6 +4,7 @@
 //! the component declares them, so every 0.2.x is served alike. An import that is not listed traps,
 //! by name, when it is called: toolchains import far more than a program uses.
 
+mod bytes;
 mod cli;
 mod clocks;
 mod egress;

@@ -1,12 +1,9 @@
 // What each algorithm of `crypto.subtle` does, once subtle.js has checked the key.
 
-import { hkdf } from "@noble/hashes/hkdf.js";
-import { pbkdf2 } from "@noble/hashes/pbkdf2.js";
-
-import { concat, viewOf } from "../bytes.js";
+import { viewOf } from "../bytes.js";
+import * as aes from "./aes.js";
 import * as curves from "./curves.js";
-import { numberOf } from "./der.js";
-import { hashNamed } from "./hashes.js";
+import { hashNamed, hkdf, hmac, pbkdf2 } from "./hashes.js";
 import * as rsa from "./rsa.js";
 import { stateOf } from "./web.js";
 
@@ -18,7 +15,6 @@ import { stateOf } from "./web.js";
  */
 
 const GCM_TAG_BITS = [32, 64, 96, 104, 112, 120, 128];
-const [AES_BLOCK_BYTES, COUNTER_BITS] = [16, 128];
 
 const SIGNING = { private: ["sign"], public: ["verify"] };
 /** @type {Algorithm["usages"]} */
@@ -26,7 +22,6 @@ const AGREEING = { private: ["deriveKey", "deriveBits"], public: [] };
 const CIPHERING = { secret: ["encrypt", "decrypt", "wrapKey", "unwrapKey"] };
 const DERIVING = { secret: ["deriveKey", "deriveBits"] };
 
-const aes = () => require("./packages.js");
 /** @type {(value: unknown) => Uint8Array} */
 const optional = (value) => (value === undefined ? new Uint8Array() : viewOf(value));
 /** @type {(key: KeyState) => import("./hashes.js").Hash} */
@@ -49,19 +44,8 @@ export function hashNameIn(parameters) {
   return name;
 }
 
-/**
- * The engine's hashes are compiled, and far quicker than the package's.
- * @type {(name: string, bytes: Uint8Array) => Promise<Uint8Array>}
- */
-const digest = async (name, bytes) => new Uint8Array(await crypto.subtle.digest(name, /** @type {BufferSource} */ (bytes)));
-
 /** @type {Operation} */
-async function authenticate(_, { algorithm, material }, data) {
-  const { name } = algorithm.hash;
-  const block = new Uint8Array(hashNamed(name).blockLen);
-  block.set(material.bytes.length > block.length ? await digest(name, material.bytes) : material.bytes);
-  return digest(name, concat([block.map((byte) => byte ^ 0x5c), await digest(name, concat([block.map((byte) => byte ^ 0x36), data]))]));
-}
+const authenticate = (_, key, data) => hmac(hashOf(key), key.material.bytes, data);
 
 /** @param {any} parameters */
 function tagBytes({ tagLength = 128 }) {
@@ -70,34 +54,10 @@ function tagBytes({ tagLength = 128 }) {
 }
 
 /** @type {Operation} */
-const gcm = (parameters, { material }) => aes().gcm(material.bytes, viewOf(parameters.iv), optional(parameters.additionalData));
+const gcm = (parameters, { material }) => aes.gcm(material.bytes, viewOf(parameters.iv), optional(parameters.additionalData), tagBytes(parameters));
 
 /** @type {Operation} */
-const sealGcm = (parameters, key, data) => gcm(parameters, key).encrypt(data).subarray(0, data.length + tagBytes(parameters));
-
-/**
- * The package takes only whole tags. To encrypt a ciphertext is to decrypt it, and the text then gives its tag.
- * @type {Operation}
- */
-function openGcm(parameters, key, data) {
-  if (tagBytes(parameters) === AES_BLOCK_BYTES) return gcm(parameters, key).decrypt(data);
-  const text = gcm(parameters, key).encrypt(data.subarray(0, -tagBytes(parameters))).subarray(0, -AES_BLOCK_BYTES);
-  if (!rsa.areEqual(sealGcm(parameters, key, text), data)) throw new Error("the data cannot be decrypted");
-  return text;
-}
-
-/**
- * Only the last `length` bits count, and they wrap round, whereas the package would carry.
- * @type {Operation}
- */
-function applyCtr(parameters, { material }, data) {
-  const [counter, length] = [viewOf(parameters.counter), required(parameters, "length")];
-  if (!(length >= 1 && length <= COUNTER_BITS) || data.length > AES_BLOCK_BYTES * 2 ** length) throw new Error("the counter's length does not suit the data");
-  const wrapAt = AES_BLOCK_BYTES * Number((1n << BigInt(length)) - BigInt.asUintN(length, numberOf(counter)));
-  const wrapped = counter.map((byte, at) => byte & (0xff << Math.min(Math.max(length - 8 * (counter.length - 1 - at), 0), 8)));
-  const apply = (/** @type {Uint8Array} */ start, /** @type {Uint8Array} */ part) => aes().ctr(material.bytes, start).encrypt(part);
-  return concat([apply(counter, data.subarray(0, wrapAt)), apply(wrapped, data.subarray(wrapAt))]);
-}
+const applyCtr = (parameters, { material }, data) => aes.ctr(material.bytes, viewOf(parameters.counter), required(parameters, "length"), data);
 
 /** @type {Operation} */
 function agree(parameters, { algorithm, material }, bits) {
@@ -122,15 +82,15 @@ export const ALGORITHMS = {
   "RSASSA-PKCS1-v1_5": {
     kty: "RSA",
     usages: SIGNING,
-    sign: async (_, key, data) => rsa.signPkcs1(key.material, hashOf(key), await digest(key.algorithm.hash.name, data)),
-    verify: async (_, key, data, signature) => rsa.verifyPkcs1(key.material, hashOf(key), await digest(key.algorithm.hash.name, data), signature),
+    sign: (_, key, data) => rsa.signPkcs1(key.material, hashOf(key), hashOf(key)(data)),
+    verify: (_, key, data, signature) => rsa.verifyPkcs1(key.material, hashOf(key), hashOf(key)(data), signature),
   },
   "RSA-PSS": {
     kty: "RSA",
     usages: SIGNING,
-    sign: async (parameters, key, data) => rsa.signPss(key.material, hashOf(key), await digest(key.algorithm.hash.name, data), required(parameters, "saltLength")),
-    verify: async (parameters, key, data, signature) =>
-      rsa.verifyPss(key.material, hashOf(key), await digest(key.algorithm.hash.name, data), signature, required(parameters, "saltLength")),
+    sign: (parameters, key, data) => rsa.signPss(key.material, hashOf(key), hashOf(key)(data), required(parameters, "saltLength")),
+    verify: (parameters, key, data, signature) =>
+      rsa.verifyPss(key.material, hashOf(key), hashOf(key)(data), signature, required(parameters, "saltLength")),
   },
   "RSA-OAEP": {
     kty: "RSA",
@@ -141,8 +101,8 @@ export const ALGORITHMS = {
   ECDSA: {
     kty: "EC",
     usages: SIGNING,
-    sign: async (parameters, { material }, data) => curves.sign(material, await digest(hashNameIn(parameters), data)),
-    verify: async (parameters, { material }, data, signature) => curves.verify(material, await digest(hashNameIn(parameters), data), signature),
+    sign: (parameters, { material }, data) => curves.sign(material, hashNamed(hashNameIn(parameters))(data)),
+    verify: (parameters, { material }, data, signature) => curves.verify(material, hashNamed(hashNameIn(parameters))(data), signature),
   },
   Ed25519: {
     kty: "OKP",
@@ -156,21 +116,21 @@ export const ALGORITHMS = {
     kty: "oct",
     usages: { secret: ["sign", "verify"] },
     sign: authenticate,
-    verify: async (_, key, data, signature) => rsa.areEqual(await authenticate(_, key, data), signature),
+    verify: (_, key, data, signature) => rsa.areEqual(authenticate(_, key, data), signature),
   },
-  "AES-GCM": { kty: "oct", usages: CIPHERING, encrypt: sealGcm, decrypt: openGcm },
+  "AES-GCM": { kty: "oct", usages: CIPHERING, encrypt: (how, key, data) => gcm(how, key).encrypt(data), decrypt: (how, key, data) => gcm(how, key).decrypt(data) },
   "AES-CTR": { kty: "oct", usages: CIPHERING, encrypt: applyCtr, decrypt: applyCtr },
   "AES-CBC": {
     kty: "oct",
     usages: CIPHERING,
-    encrypt: ({ iv }, { material }, data) => aes().cbc(material.bytes, viewOf(iv)).encrypt(data),
-    decrypt: ({ iv }, { material }, data) => aes().cbc(material.bytes, viewOf(iv)).decrypt(data),
+    encrypt: ({ iv }, { material }, data) => aes.encryptCbc(material.bytes, viewOf(iv), data),
+    decrypt: ({ iv }, { material }, data) => aes.decryptCbc(material.bytes, viewOf(iv), data),
   },
   "AES-KW": {
     kty: "oct",
     usages: { secret: ["wrapKey", "unwrapKey"] },
-    encrypt: (_, { material }, data) => aes().aeskw(material.bytes).encrypt(data),
-    decrypt: (_, { material }, data) => aes().aeskw(material.bytes).decrypt(data),
+    encrypt: (_, { material }, data) => require("./packages.js").aeskw(material.bytes).encrypt(data),
+    decrypt: (_, { material }, data) => require("./packages.js").aeskw(material.bytes).decrypt(data),
   },
   HKDF: {
     kty: "oct",
@@ -181,6 +141,6 @@ export const ALGORITHMS = {
     kty: "oct",
     usages: DERIVING,
     deriveBits: (parameters, { material }, bits) =>
-      pbkdf2(hashNamed(hashNameIn(parameters)), material.bytes, viewOf(parameters.salt), { c: required(parameters, "iterations"), dkLen: wholeBytes(bits) }),
+      pbkdf2(hashNamed(hashNameIn(parameters)), material.bytes, viewOf(parameters.salt), required(parameters, "iterations"), wholeBytes(bits)),
   },
 };

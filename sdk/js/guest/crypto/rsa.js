@@ -4,7 +4,6 @@ import { invert, pow } from "@noble/curves/abstract/modular.js";
 
 import { concat } from "../bytes.js";
 import { bytesOf, element, numberOf, sequence, Tag } from "./der.js";
-import { HASHES } from "./hashes.js";
 
 /** @typedef {import("./hashes.js").Hash} Hash */
 /** @typedef {{ kty: "RSA" } & Record<"n" | "e", bigint> & Partial<Record<"d" | "p" | "q" | "dp" | "dq" | "qi", bigint>>} RsaKey */
@@ -118,16 +117,13 @@ function masked(hash, seed, bytes) {
   return bytes.map((byte, at) => byte ^ mask[at]);
 }
 
-/** The object ids that the package does not have. */
-const OLD_HASH_IDS = new Map([[HASHES.md5, "2a864886f70d0205"], [HASHES.ripemd160, "2b24030201"], [HASHES.sha1, "2b0e03021a"]]);
-
 /**
  * @param {RsaKey} key
  * @param {Hash} hash
  * @param {Uint8Array} digest
  */
 function padded(key, hash, digest) {
-  const id = hash.oid ?? element(Tag.OID, Uint8Array.fromHex(OLD_HASH_IDS.get(hash)));
+  const id = element(Tag.OID, Uint8Array.fromHex(hash.oid));
   const info = sequence(sequence(id, element(Tag.NULL)), element(Tag.OCTETS, digest));
   if (lengthOf(key) < info.length + 11) throw new RangeError("the RSA key is too short for this hash");
   return concat([Uint8Array.of(0, 1), new Uint8Array(lengthOf(key) - info.length - 3).fill(0xff), Uint8Array.of(0), info]);

@@ -1,45 +1,19 @@
-// `node:buffer`. The package lacks base64url, and converts text with loops that are slow in an
-// interpreter, so the common encodings go to the engine's own converters.
+// `node:buffer`. The package lacks base64url, and its loops over bytes are slow in an interpreter, so those are replaced.
 
 import { Buffer } from "buffer";
 
-import { latin1Of, viewOf } from "../bytes.js";
+import { viewOf } from "../bytes.js";
+import { compareBytes, findBytes } from "../search.js";
+import { converterFor, isAscii as hasOnlyAscii, UTF8, UTF16 } from "./encodings.js";
 
 export { Buffer, INSPECT_MAX_BYTES, kMaxLength, SlowBuffer } from "buffer";
 export const kStringMaxLength = 2 ** 29 - 24;
 export { Blob, File } from "../blob.js";
 export const { atob, btoa } = globalThis;
 
-const encoder = new TextEncoder();
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-
-const UTF8 = { toBytes: (text) => encoder.encode(text), toText: (bytes) => (bytes.length > 0 ? decoder.decode(bytes) : "") };
-
-/** Like Node.js, this takes either alphabet, and skips what is in neither. */
-function fromBase64(text) {
-  const digits = text.split("=")[0].replaceAll("-", "+").replaceAll("_", "/").replace(/[^A-Za-z\d+/]/g, "");
-  return Uint8Array.fromBase64(digits.length % 4 === 1 ? digits.slice(0, -1) : digits);
-}
-
-/** Like Node.js, this stops at the first pair that is not two digits. */
-const fromHex = (text) => Uint8Array.fromHex(text.slice(0, text.search(/[^\da-f]|$/i) & ~1));
-
-const LATIN1 = { toBytes: () => undefined, toText: latin1Of };
-
-const CONVERTERS = {
-  binary: LATIN1,
-  latin1: LATIN1,
-  utf8: UTF8,
-  "utf-8": UTF8,
-  hex: { toBytes: fromHex, toText: (bytes) => bytes.toHex() },
-  base64: { toBytes: fromBase64, toText: (bytes) => bytes.toBase64() },
-  base64url: { toBytes: fromBase64, toText: (bytes) => bytes.toBase64({ alphabet: "base64url", omitPadding: true }) },
-};
-
-const converterFor = (encoding) => CONVERTERS[typeof encoding === "string" && encoding ? encoding.toLowerCase() : "utf8"];
-
-const { byteLength, from, isEncoding } = Buffer;
-const { copy, fill, indexOf, lastIndexOf, toString, write } = Buffer.prototype;
+const { byteLength, compare: compareAny, from, isEncoding } = Buffer;
+const { compare, copy, equals, fill, indexOf, toString, write } = Buffer.prototype;
+const { copyWithin, fill: fillWithByte, indexOf: indexOfByte, lastIndexOf: lastIndexOfByte, set } = Uint8Array.prototype;
 
 Buffer.isEncoding = (encoding) => /^base64url$/i.test(encoding) || isEncoding(encoding);
 
@@ -51,8 +25,8 @@ Buffer.from = (value, encoding, length) => {
 /** Like Node.js, this takes text in hex or base64 to be well formed. */
 Buffer.byteLength = (value, encoding) => {
   const converter = typeof value === "string" && converterFor(encoding);
-  if (converter === UTF8) return encoder.encode(value).length;
-  if (converter?.toBytes === fromBase64) return (value.replace(/(?<=.)=?=$|^=$/s, "").length * 3) >>> 2;
+  if (converter === UTF8) return UTF8.toBytes(value).length;
+  if (converter && /^base64/i.test(encoding)) return (value.replace(/(?<=.)=?=$|^=$/s, "").length * 3) >>> 2;
   return byteLength(value, encoding);
 };
 
@@ -66,14 +40,16 @@ Buffer.prototype.write = function (text, offset, length, encoding) {
   if (offset === undefined) [offset, length, encoding] = [0];
   if (typeof offset === "string" && length === undefined) [offset, encoding] = [0, offset];
   if (typeof length === "string") [length, encoding] = [undefined, length];
-  if (/^(base64(url)?|hex)$/i.test(encoding)) [text, encoding] = [Buffer.from(text, encoding).toString("latin1"), "latin1"];
-  let room = Math.min(length ?? Infinity, this.length - offset);
-  if (/^(ucs-?2|utf-?16le)$/i.test(encoding)) room &= ~1;
-  if (converterFor(encoding) === UTF8 && room < 3 * text.length) {
-    const bytes = encoder.encode(text);
-    while ((bytes[room] & 0xc0) === 0x80) room--;
-  }
-  return write.call(this, text, offset, room, encoding);
+  const converter = converterFor(encoding);
+  const room = Math.min(length ?? Infinity, this.length - offset);
+  // With nothing to write, the package only checks the arguments.
+  write.call(this, typeof text === "string" && converter ? "" : text, offset, room, converter ? "utf8" : encoding);
+  const bytes = converter.toBytes(text);
+  let count = Math.max(Math.min(bytes.length, Math.trunc(room)), 0);
+  if (converter === UTF16) count &= ~1;
+  if (converter === UTF8) while ((bytes[count] & 0xc0) === 0x80) count--;
+  set.call(this, bytes.subarray(0, count), offset);
+  return count;
 };
 
 Buffer.prototype.copy = function (target, ...places) {
@@ -98,25 +74,64 @@ for (const [name, bits] of [["Float", 32], ["Double", 64]]) {
   }
 }
 
-Buffer.prototype.fill = function (value, ...rest) {
-  return fill.call(this, asBuffer(value), ...rest);
+Buffer.prototype.fill = function (value, start, end, encoding) {
+  if (typeof value === "string" && typeof start === "string") [start, end, encoding] = [0, undefined, start];
+  else if (typeof value === "string" && typeof end === "string") [end, encoding] = [undefined, end];
+  const pattern = typeof value === "string" ? converterFor(encoding)?.toBytes(value) : ArrayBuffer.isView(value) && viewOf(value);
+  const isByte = typeof value === "number" || typeof value === "boolean" || value === "";
+  [start, end = this.length] = start === undefined ? [0] : [start, end];
+  if (typeof start !== "number" || typeof end !== "number") throw Object.assign(new TypeError("The offset and the end must be numbers"), { code: "ERR_INVALID_ARG_TYPE" });
+  // What is left to the package is an error, or has nothing to fill.
+  if (!(isByte || pattern?.length > 0) || !(start >= 0 && start < end && end <= this.length)) return fill.call(this, pattern ? Buffer.from(pattern) : value, start, end, encoding);
+  if (isByte) return fillWithByte.call(this, Number(value), start, end);
+  [start, end] = [start >>> 0, end >>> 0];
+  set.call(this, pattern.subarray(0, end - start), start);
+  for (let filled = pattern.length; filled < end - start; filled *= 2) copyWithin.call(this, start + filled, start, Math.min(start + filled, end - filled));
+  return this;
 };
 
-Buffer.prototype.indexOf = function (value, ...rest) {
-  return isEmpty(value) ? placeOfNothing(this, rest[0], 0) : indexOf.call(this, asBuffer(value), ...rest);
+const isBytes = (value) => value instanceof Uint8Array;
+
+Buffer.compare = (one, other) => (isBytes(one) && isBytes(other) ? compareBytes(one, other) : compareAny(one, other));
+
+Buffer.prototype.equals = function (other) {
+  return isBytes(other) ? this.length === other.length && compareBytes(this, other) === 0 : equals.call(this, other);
 };
 
-Buffer.prototype.lastIndexOf = function (value, ...rest) {
-  return isEmpty(value) ? placeOfNothing(this, rest[0], this.length) : lastIndexOf.call(this, asBuffer(value), ...rest);
+Buffer.prototype.compare = function (other, otherStart = 0, otherEnd = other?.length, start = 0, end = this.length) {
+  const isInside = isBytes(other) && Math.min(otherStart, otherEnd, start, end) >= 0 && otherEnd <= other.length && end <= this.length;
+  return isInside ? compareBytes(viewOf(this).subarray(start, end), viewOf(other).subarray(otherStart, otherEnd)) : compare.call(this, other, otherStart, otherEnd, start, end);
 };
 
-/** The package takes a typed array for its numbers, or refuses it. */
-const asBuffer = (value) => (ArrayBuffer.isView(value) ? from(value.buffer, value.byteOffset, value.byteLength) : value);
-const isEmpty = (value) => value?.length === 0;
+Buffer.prototype.indexOf = function (value, offset, encoding) {
+  return search(this, value, offset, encoding, false);
+};
 
-function placeOfNothing({ length }, offset, otherwise) {
-  if (typeof offset !== "number" || Number.isNaN(offset)) return otherwise;
-  return Math.min(Math.max(Math.trunc(offset < 0 ? length + offset : offset), 0), length);
+Buffer.prototype.lastIndexOf = function (value, offset, encoding) {
+  return search(this, value, offset, encoding, true);
+};
+
+function search(bytes, value, offset, encoding, isBackward) {
+  const { length } = bytes;
+  if (typeof offset === "string") [offset, encoding] = [undefined, offset];
+  let at = Math.trunc(+offset);
+  if (Number.isNaN(at)) at = isBackward ? length : 0;
+  else if (at < 0) at += length;
+  if (typeof value === "number") return isBackward ? (at < 0 ? -1 : lastIndexOfByte.call(bytes, value & 0xff, at)) : indexOfByte.call(bytes, value & 0xff, Math.max(at, 0));
+
+  const converter = converterFor(encoding);
+  if (typeof value === "string" && !converter) throw Object.assign(new TypeError(`Unknown encoding: ${encoding}`), { code: "ERR_UNKNOWN_ENCODING" });
+  const needle = typeof value === "string" ? converter.toBytes(value) : value;
+  if (!isBytes(needle)) return indexOf.call(Buffer.alloc(1), value);
+  if (needle.length === 0) return Math.min(Math.max(at, 0), length);
+  if (!isBackward && at < 0) at = 0;
+  if (converter !== UTF16) return findBytes(bytes, needle, at, isBackward);
+
+  if (needle.length < 2 || (!isBackward && at + needle.length > length)) return -1;
+  const units = viewOf(needle).subarray(0, needle.length & ~1);
+  at = findBytes(bytes, units, Math.min(at, length) & ~1, isBackward);
+  while (at % 2 === 1) at = findBytes(bytes, units, isBackward ? at - 1 : at + 1, isBackward);
+  return at;
 }
 
 // Node.js does not document these, but parsers call them, such as the one for forms under Express and Fastify.
@@ -135,7 +150,7 @@ for (const name of ["readBigUInt64BE", "readBigUInt64LE", "writeBigUInt64BE", "w
 
 Buffer.copyBytesFrom = (view, offset = 0, length = view.length) => from(viewOf(view.subarray(offset, offset + length)));
 
-export const isAscii = (data) => viewOf(data).every((byte) => byte < 0x80);
+export const isAscii = (data) => hasOnlyAscii(viewOf(data));
 
 export function isUtf8(data) {
   const bytes = viewOf(data);

@@ -3,13 +3,10 @@
 import { Buffer } from "node:buffer";
 import { Transform } from "node:stream";
 
-import { hkdf as deriveHkdf } from "@noble/hashes/hkdf.js";
-import { hmac } from "@noble/hashes/hmac.js";
-import { pbkdf2 as derivePbkdf2 } from "@noble/hashes/pbkdf2.js";
 import { scrypt as deriveScrypt } from "@noble/hashes/scrypt.js";
 
 import { viewOf } from "../bytes.js";
-import { HASHES, hashNamed } from "../crypto/hashes.js";
+import { HASHES, hashNamed, hkdf as deriveHkdf, pbkdf2 as derivePbkdf2 } from "../crypto/hashes.js";
 import { CryptoKey } from "../crypto/web.js";
 import { KeyObject, readKeyOf } from "./keys.js";
 import * as signatures from "./signatures.js";
@@ -41,7 +38,23 @@ const withOptionalCallback = (compute) => (...args) => (typeof args.at(-1) === "
 
 export const [sign, verify] = [signatures.sign, signatures.verify].map(withOptionalCallback);
 
-export class Hash extends Transform {
+/** As in Node.js, a hash becomes a stream only once it is used as one, since that takes longer than to hash a line. */
+function LazyTransform() {}
+Object.setPrototypeOf(LazyTransform, Transform);
+Object.setPrototypeOf(LazyTransform.prototype, Transform.prototype);
+for (const name of ["_readableState", "_writableState"]) {
+  Object.defineProperty(LazyTransform.prototype, name, {
+    get() {
+      Transform.call(this);
+      return this[name];
+    },
+    set(value) {
+      Object.defineProperty(this, name, { value, configurable: true, enumerable: true, writable: true });
+    },
+  });
+}
+
+export class Hash extends LazyTransform {
   #state;
   /** The end of the stream leaves the digest here, for one call of `digest`. */
   #flushed;
@@ -57,7 +70,7 @@ export class Hash extends Transform {
   }
 
   digest(encoding) {
-    const digest = Buffer.from(this.#flushed ?? this.#state.digest());
+    const digest = Object.setPrototypeOf(this.#flushed ?? this.#state.digest(), Buffer.prototype);
     this.#flushed = undefined;
     return encoding && encoding !== "buffer" ? digest.toString(encoding) : digest;
   }
@@ -78,7 +91,7 @@ export class Hash extends Transform {
 }
 
 export const createHash = (name) => new Hash(hashNamed(name).create());
-export const createHmac = (name, key, options) => new Hash(hmac.create(hashNamed(name), secretOf(key, options?.encoding)));
+export const createHmac = (name, key, options) => new Hash(hashNamed(name).create(secretOf(key, options?.encoding)));
 export const hash = (name, data, encoding = "hex") => createHash(name).update(data).digest(encoding);
 
 export function randomFillSync(target, offset = 0, count = undefined) {
@@ -110,10 +123,10 @@ export function timingSafeEqual(one, other) {
 }
 
 export const pbkdf2Sync = (password, salt, iterations, length, name) =>
-  Buffer.from(derivePbkdf2(hashNamed(name), bytesOf(password), bytesOf(salt), { c: iterations, dkLen: length }));
+  Buffer.from(derivePbkdf2(hashNamed(name), bytesOf(password), bytesOf(salt), iterations, length));
 
 export const hkdfSync = (name, key, salt, info, length) =>
-  deriveHkdf(hashNamed(name), secretOf(key), bytesOf(salt), bytesOf(info), length).slice().buffer;
+  deriveHkdf(hashNamed(name), secretOf(key), bytesOf(salt), bytesOf(info), length).buffer;
 
 export function scryptSync(password, salt, length, options = {}) {
   const { cost = 16384, blockSize = 8, parallelization = 1, N = cost, r = blockSize, p = parallelization } = options;

@@ -6,6 +6,7 @@ import "./backpressure.js";
 import "./bodies.js";
 import "./bytes.js";
 import "./completions.js";
+import "./computed.js";
 import "./context.js";
 import "./files.js";
 import "./http.js";
