@@ -17,7 +17,10 @@ const [main, work] = process.argv.slice(2);
 /** No two snapshots are alike to the byte, so the last one is kept for as long as it is right. */
 async function updateComponent(project) {
   const { shared, files, usesContext } = project;
-  const digest = createHash("sha256").update(JSON.stringify([import.meta.url, shared, files, usesContext])).digest("hex");
+  // A file's number changes whenever the project gains one.
+  const places = shared.map(({ lines }) => lines.map((segments) => segments.map(([column, , line]) => `${column}:${line}`).join()));
+  const names = [...new Set(shared.flatMap(({ lines }) => lines.flatMap((segments) => segments.map(([, file]) => file))))].map((file) => files[file]);
+  const digest = createHash("sha256").update(JSON.stringify([import.meta.url, shared.map(({ text }) => text), places, names, usesContext])).digest("hex");
   const digestPath = join(work, "snapshot.digest");
   if (digest === (await readFile(digestPath, "utf8").catch(() => ""))) return;
   await rm(digestPath, { force: true });

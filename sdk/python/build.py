@@ -9,12 +9,13 @@ none of the project's code, and in WORK/root the files that the program may read
     python/   the standard library
 """
 
-import ast
+import json
 import re
 import shutil
 import sys
 from pathlib import Path
 
+import reuse
 from host import SDK, TOOLCHAIN, fail, note, renew, run
 from immortal import immortalize
 
@@ -93,21 +94,6 @@ def copy(source, destination):
     shutil.copytree(source, destination, ignore=left_out)
 
 
-def describe_interpreter(work):
-    """All that the saved interpreter depends on. Most edits change none of it."""
-    lines = [str(SDK), str((work / "installed").stat().st_mtime_ns)]
-    for path in sorted((work / "root/app").rglob("*.py")):
-        lines.append(str(path))
-        try:
-            statements = ast.parse(path.read_bytes()).body
-        except (SyntaxError, ValueError):
-            # It may only be newer than this Python. The guest will tell.
-            lines.append(repr(path.read_bytes()))
-        else:
-            lines += (ast.dump(node) for node in statements if isinstance(node, (ast.Import, ast.ImportFrom)))
-    return ascii(lines)
-
-
 def componentize(root, output):
     """Runs guest/_driftwood_main.py in Wasm, and saves the memory that this leaves.
 
@@ -126,12 +112,11 @@ def componentize(root, output):
 
 
 def main(project, work):
-    root, interpreter, stamp = work / "root", work / "interpreter.wasm", work / "componentized"
+    root, interpreter, stamp = work / "root", work / "interpreter.wasm", work / "saved.json"
     copy(project, root / "app")
     refuse_native_code(root / "app")
-    description = describe_interpreter(work)
     earlier = stamp.read_text() if interpreter.exists() and stamp.exists() else None
-    if earlier == description:
+    if earlier and reuse.will_do(**json.loads(earlier), needs=reuse.needs_of(work)):
         return
     stamp.unlink(missing_ok=True)
     copy(SDK / "guest", root / "1")
@@ -153,9 +138,10 @@ def main(project, work):
     (kept / interpreter.name).replace(interpreter)
     shutil.rmtree(kept)
     immortalize(interpreter, root / "python/objects")
-    for leftover in ("objects", "plan.json"):
+    loaded = (root / "python/loaded").read_text(encoding="utf-8").splitlines()
+    for leftover in ("loaded", "objects", "plan.json"):
         (root / "python" / leftover).unlink(missing_ok=True)
-    stamp.write_text(description)
+    stamp.write_text(json.dumps({"earlier": reuse.needs_of(work), "loaded": loaded}))
 
 
 if __name__ == "__main__":

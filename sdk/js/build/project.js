@@ -37,7 +37,7 @@ const ownerOf = (path) => path.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1
 export async function bundleProject(main) {
   const { outputFiles: [map, { text }], metafile } = await bundle(main);
   const { mappings, sources: files } = JSON.parse(map.text);
-  const parts = splitBundle({ text, lines: decode(mappings) }, files, metafile.inputs);
+  const parts = splitBundle({ text, lines: decode(mappings) }, files, metafile);
   return { ...parts, files, main: basename(main), usesContext: text.includes("async_hooks") };
 }
 

@@ -116,7 +116,9 @@ copy_standard_library()
 os.chdir("/0")
 os.environ["HOME"] = "/tmp"
 preload.libraries_of(PROJECT, f"{LIBRARY_COPY}/plan.json")
-del os.environ["HOME"]
+with open(f"{LIBRARY_COPY}/loaded", "w") as listing:
+    listing.write("\n".join(sys.modules))
+del os.environ["HOME"], listing
 sys.path.insert(0, "/app")
 sys.path_importer_cache.clear()
 share.seal(f"{LIBRARY_COPY}/objects")

@@ -4,7 +4,6 @@ This only saves time and memory: a module loaded here is compiled once and share
 Any other is loaded from the bundle when it is asked for.
 """
 
-import ast
 import contextlib
 import importlib
 import importlib.util
@@ -14,7 +13,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from . import absent, entropy
+from . import absent, entropy, imports
 
 # componentize-py cannot save more than 128 MiB, and share.py needs the rest.
 HEAP_BYTES_MAX = 108 << 20
@@ -76,48 +75,14 @@ def libraries_of(project, plan):
 
 
 def _follow_imports(project):
-    """Follows the imports at the top of main.py, through the project's own modules."""
-    project = Path(project)
-    pending, seen = [project / "main.py"], set()
-    while pending:
-        path = pending.pop()
-        if path in seen:
-            continue
-        seen.add(path)
-        for line, module, members in _imports_in(path, project):
-            if _files_of(module.partition(".")[0], project, directories=True):
-                for name in [module, *(f"{module}.{member}" for member in members)]:
-                    pending += _files_of(name, project)
-            else:
-                _load(module, members, f"{path.relative_to(project)}:{line}")
+    try:
+        for module, members, place in imports.of_libraries(Path(project), importlib.util.find_spec):
+            _load(module, members, place)
+    except SyntaxError as error:
+        _stop("error", "".join(traceback.format_exception_only(error)).rstrip())
     for library, modules in list(ON_FIRST_USE.items()) * 2:
         for module in modules if library in sys.modules else []:
             _load_if_present(module)
-
-
-def _imports_in(path, project):
-    name = path.relative_to(project)
-    try:
-        statements = ast.parse(path.read_bytes(), str(name)).body
-    except SyntaxError as error:
-        _stop("error", "".join(traceback.format_exception_only(error)).rstrip())
-    for statement in statements:
-        match statement:
-            case ast.Import(names):
-                yield from ((statement.lineno, alias.name, []) for alias in names)
-            case ast.ImportFrom(module, names, level):
-                package = name.parts[:-level] if level else ()
-                module = ".".join([*package, *filter(None, [module])])
-                yield statement.lineno, module, [alias.name for alias in names]
-
-
-def _files_of(module, project, directories=False):
-    path = project.joinpath(*module.split("."))
-    files = [file for file in (path / "__init__.py", Path(f"{path}.py")) if file.is_file()]
-    # A directory without `__init__.py` is a package only if no library has its name.
-    if directories and not files and path.is_dir() and not (module and importlib.util.find_spec(module)):
-        return [path]
-    return files
 
 
 def _load(module, members, place):

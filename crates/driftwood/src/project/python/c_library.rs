@@ -7,6 +7,8 @@
 //! has no words for, such as permissions and SQLite's locks.
 //!
 //! **A broken connection** gets Linux's error from `sockets.wat`.
+//!
+//! **Bytes are compared** faster by `compare.wat`.
 
 use anyhow::{Result, ensure};
 
@@ -17,7 +19,12 @@ use super::patch::patch;
 const PATCHES: [(&str, &[&str]); 2] = [
     (
         "__wasilibc_write",
-        &[include_str!("zones.wat"), include_str!("files.wat"), include_str!("sockets.wat")],
+        &[
+            include_str!("zones.wat"),
+            include_str!("files.wat"),
+            include_str!("sockets.wat"),
+            include_str!("compare.wat"),
+        ],
     ),
     ("Py_Initialize", &[include_str!("sqlite_zones.wat"), include_str!("hooks.wat")]),
 ];

@@ -3,7 +3,7 @@
 //! ```text
 //! install.py   dependencies, resolved for WebAssembly     skipped if they have not changed
 //! extension    each compiled module, made fit to link     skipped once done
-//! build.py     the interpreter, with libraries loaded     skipped if no import has changed
+//! build.py     the interpreter, with libraries loaded     skipped if those are the same
 //! c_library    its local time and its files, corrected    these four are skipped if build.py was
 //! interpreter  its checks of recursion, made to work
 //! arity        its calls of extensions, made to fit

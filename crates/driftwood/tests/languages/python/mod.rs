@@ -72,7 +72,7 @@ fn pydantic_core_passes_its_own_tests() -> Result<()> {
 }
 
 #[test]
-fn an_edit_changes_only_the_files_unless_it_is_to_an_import_or_a_locked_version() -> Result<()> {
+fn an_edit_changes_only_the_files_unless_it_is_to_a_library_or_a_locked_version() -> Result<()> {
     let project = Project::bare("python", "main.py", "import six\nprint('old')")?;
     project.write("pyproject.toml", "[project]\ndependencies = ['six']")?;
     let lock = |version| {
@@ -88,7 +88,9 @@ fn an_edit_changes_only_the_files_unless_it_is_to_an_import_or_a_locked_version(
     let run = || output(project.driftwood().args(["run", "agent/agent.wasm"]));
     lock("1.15.0")?;
     let first = interpreter()?;
-    project.write("main.py", "import six\nprint(six.__version__)")?;
+    project.write("moved.py", "import json, six")?;
+    project
+        .write("main.py", "from os import path\nfrom moved import six\nprint(six.__version__)")?;
     assert_eq!(interpreter()?, first);
     assert_eq!(run()?, "1.15.0\n");
 

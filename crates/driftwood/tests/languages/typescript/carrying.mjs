@@ -41,7 +41,7 @@ async function run(side, code, plan, { lives = "", check = "" }, input) {
   }
   const { shared, script, files: names, main } = await bundleProject(join(folder, "main.ts"));
   const rewritten = ({ text, lines }) => applyEdits(text, findEdits(text, { usesContext: false, own: ownStretches(lines, names, text, main) }));
-  writeFileSync(join(folder, "bundle.mjs"), `${rewritten(shared)}\n${rewritten(script)}`);
+  writeFileSync(join(folder, "bundle.mjs"), shared.flatMap((run, place) => [run, script[place] ?? []]).flat().map(rewritten).join("\n"));
   const { status, stdout, stderr } = spawnSync("node", ["runner.mjs", side, JSON.stringify(plan)], { cwd: folder, input });
   rmSync(folder, { recursive: true });
   assert.equal(status, 0, String(stderr));

@@ -176,19 +176,30 @@ fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line(
 #[test]
 fn an_edit_changes_only_the_script_unless_it_reaches_into_the_snapshot() -> Result<()> {
     let main = |text| format!("import {{ word }} from 'words'; console.log(word, '{text}');");
-    let project = Project::bare("typescript", "main.ts", &main("before"))?;
-    project.write("node_modules/words/index.js", "export const word = String('old');")?;
+    // This file runs between two dependencies, with no other task in between.
+    let own = |text| {
+        format!(
+            "import 'first'; globalThis.seen += '{text}'; Promise.resolve().then(() => seen = '');"
+        )
+    };
+    let project =
+        Project::bare("typescript", "main.ts", &format!("import './own.ts'; {}", main("before")))?;
+    project.write("own.ts", &own("one"))?;
+    project.write("node_modules/first/index.js", "export {}; globalThis.seen = 'first,';")?;
+    project.write("node_modules/words/index.js", "export const word = `${seen},old`;")?;
     project.build()?;
     let before = fs::read(project.path("agent.wasm"))?;
 
-    project.write("main.ts", &main("after"))?;
-    assert_eq!(run(&project)?.0, "old after\n");
+    project.write("own.ts", &format!("{} import './more.ts';", own("two")))?;
+    project.write("more.ts", "export {}; globalThis.seen += 'more,';")?;
+    project.write("main.ts", &format!("import './own.ts'; {}", main("after")))?;
+    assert_eq!(run(&project)?.0, "first,more,two,old after\n");
     let after = fs::read(project.path("agent.wasm"))?;
     let unchanged = before.iter().zip(&after).take_while(|(old, new)| old == new).count();
-    assert!(after.len() - unchanged < 1000, "it differs from byte {unchanged} on");
+    assert!(after.len() - unchanged < 2000, "it differs from byte {unchanged} on");
 
-    // A dependency has changed, and a file that comes before it calls one that comes after.
-    project.write("node_modules/words/index.js", "export const word = String('new');")?;
+    // A dependency has come to await, and a file that comes before it calls one that comes after.
+    project.write("node_modules/words/index.js", "export const word = await String('new');")?;
     project.write("early.ts", "import { late } from './main.ts'; late();")?;
     let late = "import './early.ts'; export function late() { console.log('late'); }";
     project.write("main.ts", &format!("{late} {}", main("after")))?;
