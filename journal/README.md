@@ -20,7 +20,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [No verdict by the clock](no-verdict-by-the-clock.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), [their memory](interpreters-memory.md) and [their CPU](cheaper-interpreters.md)
 - [Stock networking for Go](go-networking.md), and [preempting goroutines](preempting-goroutines.md)
-- [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md)
+- [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md), and [deploying a changed line](overlays.md)
 - Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [threads](python-threads.md), [TLS](python-asks-for-tls.md) and [time zones](python-time-zones.md)
 - TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), [servers](node-http.md), [Unicode](unicode-in-typescript.md), and [time zones and files](typescript-time-zones-and-files.md)
 
