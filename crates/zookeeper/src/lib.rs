@@ -31,13 +31,10 @@ const SLOW_AFTER: Duration = Duration::from_millis(50);
 /// so a session whose requests can be large needs more.
 const HEAD_START: Duration = Duration::from_millis(200);
 const BULK_HEAD_START: Duration = Duration::from_secs(1);
-/// A server that was slow to answer the last check gets twice that long, up to this. Trying the others costs
-/// each a handshake, so a fleet that did so at every slow request would keep them slow for good.
-const BUSY_HEAD_START_MAX: Duration = Duration::from_secs(4);
 /// The end of a slow write reaches the servers at nearly the same moment, and ours must not lose by that.
 const SERVER_SKEW: Duration = Duration::from_millis(50);
-/// For a session without TLS. With it, the server has just answered a handshake, and another would cost it more
-/// than waiting costs us.
+/// Only without TLS. With it, the server has just answered a handshake, and is most likely slow because it has
+/// a whole fleet's to answer. Dialling it again would keep it so for good.
 const PLAIN_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The client library gives up on a silent server after this long. It pings an idle one at three
 /// eighths of that, and wakes at each eighth.
@@ -107,8 +104,6 @@ pub struct Session {
     tls: Option<Connector>,
     current: Mutex<Option<Connection>>,
     head_start: Duration,
-    /// How long the last check took, unless a request has been answered at once since.
-    last_check: parking_lot::Mutex<Duration>,
     /// How many requests and checks have been answered.
     answers: AtomicU64,
     /// Held during a check, so that a thousand slow requests make one. It holds the last session
@@ -123,9 +118,8 @@ impl Session {
             server.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
         let is_list = !servers.is_empty() && servers.iter().all(is_address);
-        let (tls, current, last_check, answers, checking) = Default::default();
-        let head_start = HEAD_START;
-        is_list.then_some(Self { servers, tls, current, head_start, last_check, answers, checking })
+        let (tls, current, answers, checking) = Default::default();
+        is_list.then_some(Self { servers, tls, current, head_start: HEAD_START, answers, checking })
     }
 
     /// For large requests that few users wait for. It is slower to leave a silent server.
@@ -177,8 +171,6 @@ impl Session {
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let head_start = self.head_start * 8_u32.pow(failures.min(2));
-        let head_start = head_start.max(BUSY_HEAD_START_MAX.min(*self.last_check.lock() * 2));
-        let began = Instant::now();
         let mut state = client.state_watcher();
         let disconnected = async {
             if is_connected(client) {
@@ -192,9 +184,6 @@ impl Session {
             () = self.replace_if_silent(client, head_start) => Err(Error::ConnectionLoss),
         };
         self.answers.fetch_add(outcome.is_ok().into(), Relaxed);
-        if outcome.is_ok() && began.elapsed() < SLOW_AFTER {
-            *self.last_check.lock() = Duration::ZERO;
-        }
         // The lock is held for long only by one who is replacing the client anyway.
         if outcome.is_err()
             && let Ok(mut current) = self.current.try_lock()
@@ -226,10 +215,7 @@ impl Session {
             };
             tokio::select! {
                 biased;
-                Ok(_) = client.check_stat("/") => {
-                    self.answers.fetch_add(1, Relaxed);
-                    *self.last_check.lock() = asked_at.elapsed();
-                },
+                Ok(_) = client.check_stat("/") => drop(self.answers.fetch_add(1, Relaxed)),
                 rival = rival => if is_silent() {
                     let old = self.current.lock().await.replace(rival);
                     let old = old.filter(|it| it.client.session_id() == client.session_id());

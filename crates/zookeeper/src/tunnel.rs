@@ -13,16 +13,18 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// After an election, a whole fleet's handshakes queue at one server. It works through those that were given up too.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A JVM's first handshake loads and interprets all of its cryptography.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Connects to `server`, and returns the address that leads there.
 pub(crate) async fn open(connector: &Connector, server: &str) -> io::Result<SocketAddr> {
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(server)).await??;
-    stream.set_nodelay(true)?;
-    let mut far = timeout(HANDSHAKE_TIMEOUT, connector.secure(server, stream)).await??;
+    let dial = async {
+        let stream = TcpStream::connect(server).await?;
+        stream.set_nodelay(true)?;
+        connector.secure(server, stream).await
+    };
+    let mut far = timeout(HANDSHAKE_TIMEOUT, dial).await??;
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let address = listener.local_addr()?;
     tokio::spawn(async move {

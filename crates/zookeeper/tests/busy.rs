@@ -1,0 +1,45 @@
+//! A session with a server that is busy with other clients' handshakes.
+
+use std::io;
+use std::time::Duration;
+
+use driftwood_tls::{Authority, Credentials, Role};
+use driftwood_zookeeper::Session;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+const BUSY_FOR: Duration = Duration::from_millis(1_500);
+
+async fn grant_a_session_late(mut client: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    let mut request = vec![0; client.read_u32().await? as usize];
+    client.read_exact(&mut request).await?;
+    sleep(BUSY_FOR).await;
+    // The length, the protocol's version, the session's timeout and id, its password, and whether it is read-only.
+    let head = [37, 0, 12_000, 0, 1, 16].map(u32::to_be_bytes);
+    client.write_all(&[head.as_flattened(), &[0; 17]].concat()).await?;
+    client.flush().await?;
+    tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_server_that_has_answered_a_handshake_is_given_time_to_grant_the_session() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = dir.path().join("node");
+    Authority::open(dir.path())
+        .unwrap()
+        .issue(&["127.0.0.1"], Role::Metadata.into(), &node)
+        .unwrap();
+    let credentials = Credentials::load(&node).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let session = Session::new(vec![listener.local_addr().unwrap().to_string()]).unwrap();
+    let session = session.with_tls(Some(credentials.to_metadata_nodes()));
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            if let Ok((client, _)) = credentials.for_members().secure(stream).await {
+                tokio::spawn(grant_a_session_late(client));
+            }
+        }
+    });
+    timeout(Duration::from_secs(60), session.client()).await.unwrap();
+}
