@@ -11,15 +11,24 @@ use tokio::time::{sleep, timeout};
 
 const BUSY_FOR: Duration = Duration::from_millis(1_500);
 
-async fn grant_a_session_late(mut client: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+async fn read_request(client: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
     let mut request = vec![0; client.read_u32().await? as usize];
-    client.read_exact(&mut request).await?;
+    client.read_exact(&mut request).await.map(|_| request)
+}
+
+async fn grant_a_session_late(mut client: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    read_request(&mut client).await?;
     sleep(BUSY_FOR).await;
     // The length, the protocol's version, the session's timeout and id, its password, and whether it is read-only.
     let head = [37, 0, 12_000, 0, 1, 16].map(u32::to_be_bytes);
-    client.write_all(&[head.as_flattened(), &[0; 17]].concat()).await?;
-    client.flush().await?;
-    tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop)
+    let mut answer = [head.as_flattened(), &[0; 17]].concat();
+    loop {
+        client.write_all(&answer).await?;
+        client.flush().await?;
+        // For a ping: the length, the request's number, and no error.
+        let request = read_request(&mut client).await?;
+        answer = [&16_u32.to_be_bytes(), &request[..4], &[0; 12]].concat();
+    }
 }
 
 #[tokio::test]
