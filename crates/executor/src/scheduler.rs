@@ -199,6 +199,11 @@ impl Scheduler {
         self.state.lock().0.running[work as usize]
     }
 
+    /// Whether restores leave any.
+    pub fn has_core_for_restore(&self) -> bool {
+        self.running(Work::Restore) < self.platform.cores()
+    }
+
     pub fn request(&self, work: Work) -> Ticket {
         let number = self.update(|queue, _| queue.request(work));
         Ticket { scheduler: self.clone(), work, number }

@@ -26,6 +26,8 @@ use crate::{Backing, Corrupt, PAGE_BYTES, fault};
 
 /// Large enough for a disk to read at its best, and small enough for a fault not to wait long behind it.
 const READ_AHEAD_BYTES: usize = 1 << 20;
+/// About twice what an agent on an SDK changes in a minute.
+const NEWEST_BLOCKS: usize = (24 << 20) / BLOCK_BYTES;
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
@@ -56,6 +58,18 @@ impl Prefetch {
         if let (Ok(()), Some(pager)) = (loaded, self.0.upgrade()) {
             pager.state.write().backing.take_if(|current| Arc::ptr_eq(current, &self.1));
         }
+    }
+
+    /// Loads the few megabytes that were written last, which a replay would otherwise stop for one by one. A block
+    /// that is far away or bad is left for the guest, which may never want it.
+    pub fn load_newest(self) {
+        let (mut inflater, mut left) = (Inflater::for_many_blocks(), NEWEST_BLOCKS);
+        _ = self.for_each_block(|pager, region, index| {
+            let (block, layer) = region.plan.get(index);
+            left = left.checked_sub(1).filter(|_| !layer.is_remote()).ok_or(io::ErrorKind::Other)?;
+            let contents = region.plan.read((block, layer), &mut inflater).map_err(io::Error::other)?;
+            pager.with_current(&self.1, |it| pager.install(it, region, index, contents))
+        });
     }
 
     /// Visits each block that has not been asked for, while the disk reads ahead.
@@ -267,14 +281,17 @@ impl Pager {
         index: usize,
         inflater: &mut Inflater,
     ) -> io::Result<()> {
-        let (block, layer) = region.plan.get(index);
         // A load instruction cannot fail, so it reads zeros. `check` then reports the corruption,
         // and the caller discards what the guest did.
-        let contents = region.plan.read((block, layer), inflater).unwrap_or_else(|damage| {
+        let contents = region.plan.read(region.plan.get(index), inflater).unwrap_or_else(|damage| {
             self.damage.get_or_init(|| damage);
             &ZEROS
         });
-        for run in block.runs() {
+        self.install(watch, region, index, contents)
+    }
+
+    fn install(&self, watch: &Watch, region: &Region, index: usize, contents: &[u8]) -> io::Result<()> {
+        for run in region.plan.get(index).0.runs() {
             let pages = run.in_memory.clone().step_by(PAGE_BYTES);
             if pages.clone().all(|offset| self.holes.contains(offset)) {
                 watch.install(run.in_memory.start, &contents[run.in_block])?;

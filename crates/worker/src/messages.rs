@@ -181,6 +181,8 @@ pub struct ClockReading {
 /// How near to the guest a prefetch brings its pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Depth {
+    /// The newest part of its heap into its memory.
+    Newest,
     /// Its heap into the page cache, compressed.
     Cache,
     /// Its heap into its memory.

@@ -506,6 +506,7 @@ impl Restorer {
         let (started, mut ticket) =
             (Instant::now(), Some(self.scheduler.admit(Work::Restore).await));
         let worker = replica.worker.as_mut().expect("it has been loaded");
+        worker.prefetch_for_replay();
         let mut batches = batches(chunks).into_iter();
         worker.send(Command::Replay(batches.next().unwrap_or_default()));
         loop {
