@@ -66,8 +66,10 @@ impl Prefetch {
         let (mut inflater, mut left) = (Inflater::for_many_blocks(), NEWEST_BLOCKS);
         _ = self.for_each_block(|pager, region, index| {
             let (block, layer) = region.plan.get(index);
-            left = left.checked_sub(1).filter(|_| !layer.is_remote()).ok_or(io::ErrorKind::Other)?;
-            let contents = region.plan.read((block, layer), &mut inflater).map_err(io::Error::other)?;
+            left =
+                left.checked_sub(1).filter(|_| !layer.is_remote()).ok_or(io::ErrorKind::Other)?;
+            let contents =
+                region.plan.read((block, layer), &mut inflater).map_err(io::Error::other)?;
             pager.with_current(&self.1, |it| pager.install(it, region, index, contents))
         });
     }
@@ -283,14 +285,21 @@ impl Pager {
     ) -> io::Result<()> {
         // A load instruction cannot fail, so it reads zeros. `check` then reports the corruption,
         // and the caller discards what the guest did.
-        let contents = region.plan.read(region.plan.get(index), inflater).unwrap_or_else(|damage| {
-            self.damage.get_or_init(|| damage);
-            &ZEROS
-        });
+        let contents =
+            region.plan.read(region.plan.get(index), inflater).unwrap_or_else(|damage| {
+                self.damage.get_or_init(|| damage);
+                &ZEROS
+            });
         self.install(watch, region, index, contents)
     }
 
-    fn install(&self, watch: &Watch, region: &Region, index: usize, contents: &[u8]) -> io::Result<()> {
+    fn install(
+        &self,
+        watch: &Watch,
+        region: &Region,
+        index: usize,
+        contents: &[u8],
+    ) -> io::Result<()> {
         for run in region.plan.get(index).0.runs() {
             let pages = run.in_memory.clone().step_by(PAGE_BYTES);
             if pages.clone().all(|offset| self.holes.contains(offset)) {

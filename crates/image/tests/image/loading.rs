@@ -68,6 +68,19 @@ fn background_loading_never_undoes_or_hides_a_write() {
 }
 
 #[test]
+fn a_prefetch_for_a_replay_loads_what_was_written_last_and_leaves_most_of_a_large_heap() {
+    const PAGES: usize = 20_000;
+    let (mut oracle, base) = stamped(PAGES);
+    let written = PAGES - 100..PAGES;
+    written.clone().for_each(|page| oracle[page * PAGE_BYTES..][..PAGE_BYTES].fill(7));
+    let mut memory = restore(&[base, oracle.capture(&[]).encode()]);
+    memory.tracker().prefetch().unwrap().load_newest();
+    assert!(written.into_iter().all(|page| is_resident(&memory, page)));
+    assert!((0..PAGES).filter(|page| is_resident(&memory, *page)).count() < PAGES / 3);
+    assert!(*memory == *oracle);
+}
+
+#[test]
 fn changed_pages_of_the_baseline_are_loaded_when_touched_from_whichever_backing_is_current() {
     // The larger has more runs of them than are left missing.
     for pages in [64, 7_000] {

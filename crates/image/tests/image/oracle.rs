@@ -26,6 +26,7 @@ enum Step {
     Evict,
     BeginPrefetch,
     FinishPrefetch,
+    PrefetchNewest,
     Rebase,
     StoreWords { pages: usize },
     StoreReferences,
@@ -96,7 +97,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => select(&[0, 3, 64, 1024]).prop_map(|pages| Step::StoreWords { pages }),
         2 => Just(Step::StoreReferences),
         3 => (0..3u64, prop::collection::vec(finish, 1..8)).prop_map(|(seed, finishes)| Step::Turns { seed, finishes }),
-        1 => select(&[Step::BeginPrefetch, Step::FinishPrefetch, Step::Rebase]),
+        1 => select(&[Step::BeginPrefetch, Step::FinishPrefetch, Step::PrefetchNewest, Step::Rebase]),
     ]
 }
 
@@ -166,6 +167,7 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
             }
             Step::BeginPrefetch => prefetch = memory.tracker().prefetch(),
             Step::FinishPrefetch => prefetch.take().into_iter().for_each(Prefetch::load),
+            Step::PrefetchNewest => prefetch.take().into_iter().for_each(Prefetch::load_newest),
             Step::Rebase => {
                 memory.tracker().rebase();
                 layers = vec![memory.capture(&state).encode()];
