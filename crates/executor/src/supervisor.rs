@@ -539,7 +539,6 @@ impl Supervisor {
         let program = assignment.spec.id;
         self.holders.hush();
         let earlier = self.preparations.remove(&program);
-        self.holders.set_lenders(program, assignment.holders.clone());
         self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
     }
 

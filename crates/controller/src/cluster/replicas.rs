@@ -44,9 +44,14 @@ impl Cluster {
 
     fn begin_round(&mut self, id: ProgramId, host: Boot) {
         self.fleet.change(id, |it| it.replica.iter_mut().for_each(|it| it.begin_round(self.now)));
-        if let Some(program) = self.fleet.program(id) {
-            self.order(host, Order::Prepare(self.durable_past(program)));
-        }
+        let Some(program) = self.fleet.program(id) else { return };
+        let mut past = self.durable_past(program);
+        // The source of a move may be busy, or about to go, so it lends its chain only if no standby can.
+        let is_needed = program.replica.as_ref().is_some_and(Replica::is_move)
+            && !program.standbys().iter().any(|it| program.has_copy_on(it.host));
+        let source = self.fleet.owner_of(program).filter(|_| is_needed);
+        past.holders.extend(source.and_then(|it| it.vitals.address.clone()));
+        self.order(host, Order::Prepare(past));
     }
 
     pub(super) fn handle_prepared(

@@ -90,6 +90,22 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
 }
 
 #[test]
+fn a_program_moves_to_an_executor_that_holds_nothing_although_the_store_has_lost_its_layers()
+-> Result<()> {
+    let (cluster, load) = start_sleepers(4, 1)?;
+    let name = load.program(0);
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+    let it = inspect(&cluster, &name)?;
+    let holds =
+        |other: &String| it.program.executor.iter().chain(&it.standbys).any(|it| it == other);
+    let stranger = cluster.names(Role::Executor)?.into_iter().find(|it| !holds(it));
+    fs::rename(store(&cluster).join("programs"), cluster.dir().join("lost"))?;
+    cluster.migrate(&name, stranger.as_deref())?;
+    assert_eq!(cluster.program(&name)?.executor, stranger);
+    load.finish().map(drop)
+}
+
+#[test]
 fn an_emptied_store_gets_back_its_sleepers_modules_and_machine_code() -> Result<()> {
     let (cluster, load) = start_sleepers(3, 3)?;
     let module = store(&cluster).join(inspect(&cluster, &load.program(0))?.module.prefix());

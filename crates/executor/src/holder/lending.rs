@@ -56,19 +56,29 @@ impl Holders {
         self.change(program, |entry| entry.held.lenders = addresses);
     }
 
+    /// The same for a replica. Until the result is dropped, they are remembered here with all that it borrows, although
+    /// this executor may have no duty to the program.
+    pub fn expect_replica(&self, program: ProgramId, addresses: Vec<String>) -> Arc<()> {
+        let claim = Arc::new(());
+        self.change(program, |entry| {
+            (entry.held.lenders, entry.replica) = (addresses, Arc::downgrade(&claim));
+        });
+        claim
+    }
+
     /// Waits for a holder that has the chain, for as long as most of that is missing here, or some
     /// is and the store is down. It drops `asking` once none is likely to answer soon.
     pub async fn find_lender(
         &self,
-        (network, cluster): &(Arc<dyn Network>, ClusterId),
+        network: &(Arc<dyn Network>, ClusterId),
         program: ProgramId,
         lineage: &Lineage,
         asking: DropGuard,
     ) -> Lender {
         let stored = &lineage.checkpoint.layers;
-        let (addresses, path) = self.look(program, |held| {
+        let (has_lenders, path) = self.look(program, |held| {
             (
-                held.lenders.clone(),
+                !held.lenders.is_empty(),
                 stored.last().and_then(|top| held.chain.paths(stored).to(top.moment())),
             )
         });
@@ -81,14 +91,36 @@ impl Holders {
             None if lineage.spans.iter().all(|span| span.to.is_none()) => false,
             None => self.newest(program, lineage, |_| true).is_none(),
         };
-        let mut asking = Some(asking).filter(|_| lacks_most && !addresses.is_empty());
-        if addresses.is_empty() || !lacks_most && missing_bytes == 0 {
+        let mut asking = Some(asking).filter(|_| lacks_most && has_lenders);
+        if !has_lenders || !lacks_most && missing_bytes == 0 {
             return std::future::pending().await;
         }
         while !(lacks_most || self.layers.meters.is_store_down()) {
             sleep(PAUSE_MIN).await;
         }
-        let ask = async |address: &String, is_last_resort: bool| {
+        let mut is_last_resort = false;
+        loop {
+            if let Some(lender) = self.ask_lenders(network, program, lineage, is_last_resort).await
+            {
+                return lender;
+            }
+            asking.take();
+            sleep(PAUSE_MAX).await;
+            // One that is shunned may only have paused.
+            is_last_resort = self.layers.meters.is_store_down();
+        }
+    }
+
+    /// Asks each holder once, and returns the first that has the chain.
+    pub async fn ask_lenders(
+        &self,
+        (network, cluster): &(Arc<dyn Network>, ClusterId),
+        program: ProgramId,
+        lineage: &Lineage,
+        is_last_resort: bool,
+    ) -> Option<Lender> {
+        let addresses = self.look(program, |held| held.lenders.clone());
+        let ask = async |address: &String| {
             let source = format!("{} at {address}", program.prefix());
             (is_last_resort || !self.layers.downloads.shuns(&source)).then_some(())?;
             let (mut inbound, mut outbound) =
@@ -99,22 +131,16 @@ impl Holders {
             let _task = AbortOnDropHandle::new(tokio::spawn(converse(inbound, outbound, asked)));
             Some(Lender { source, labels, questions, _task })
         };
-        let mut is_last_resort = false;
-        loop {
-            let mut answers = FuturesUnordered::new();
-            for address in &addresses {
-                answers.push(timeout(SILENCE_MAX, ask(address, is_last_resort)));
-            }
-            while let Some(answer) = answers.next().await {
-                if let Ok(Some(lender)) = answer {
-                    return lender;
-                }
-            }
-            asking.take();
-            sleep(PAUSE_MAX).await;
-            // One that is shunned may only have paused.
-            is_last_resort = self.layers.meters.is_store_down();
+        let mut answers = FuturesUnordered::new();
+        for address in &addresses {
+            answers.push(timeout(SILENCE_MAX, ask(address)));
         }
+        while let Some(answer) = answers.next().await {
+            if let Ok(Some(lender)) = answer {
+                return Some(lender);
+            }
+        }
+        None
     }
 
     /// Opens the lender's chain as far as its last draft that `is_wanted`, or else as far as `stored`.

@@ -33,7 +33,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use driftwood_net::watch;
@@ -89,6 +89,8 @@ struct Shared {
     has_unneeded_files: Notify,
     /// Each is held until its write has ended, so a disk that hangs keeps only so many in memory.
     writes: Arc<Semaphore>,
+    /// Each base that would give its program a first whole standby has a clone, while it waits and while it is sent.
+    first_bases: Arc<()>,
     /// Whether owners can call this executor.
     listens: bool,
 }
@@ -117,6 +119,8 @@ struct Entry {
     upkeep: Upkeep,
     reported: Option<Holding>,
     duty_seen_at: Option<Instant>,
+    /// It lives while a replica is being built here.
+    replica: Weak<()>,
     standby_bytes: u64,
     arriving_heap_bytes: u64,
     /// Its files failed to give way, and are not tried again before this.
@@ -160,6 +164,7 @@ impl Holders {
             has_jobs,
             has_unneeded_files,
             writes,
+            first_bases: Arc::default(),
             listens,
         };
         Self { layers, shared: Arc::new(shared) }
@@ -315,10 +320,11 @@ impl Holders {
         let (book, cache, now) =
             (&mut *self.shared.book.lock(), &self.layers.cache, Instant::now());
         let entry = book.entries.entry(program).or_default();
-        if !matches!(entry.held.duty, Duty::None) {
+        let had_duty = !matches!(entry.held.duty, Duty::None);
+        let result = change(entry);
+        if had_duty || entry.replica.strong_count() > 0 {
             entry.duty_seen_at = Some(now);
         }
-        let result = change(entry);
         entry.ends = None;
         if matches!(entry.upkeep, Upkeep::Failed(until) | Upkeep::Refused(until) if until <= now) {
             entry.upkeep = Upkeep::Idle;

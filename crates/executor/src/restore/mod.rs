@@ -103,7 +103,8 @@ impl Restorer {
     ) -> Preparation {
         let progress = earlier.as_ref().map(Preparation::progress).unwrap_or_default();
         let base = assignment.history.latest.checkpoint.clone();
-        Preparation::start(Some(base), progress.clone(), |hurry| async move {
+        let claim = self.holders.expect_replica(assignment.spec.id, assignment.holders.clone());
+        Preparation::start(Some((base, claim)), progress.clone(), |hurry| async move {
             tokio::select! {
                 biased;
                 replica = self.build_round(&assignment, earlier, hurry) => replica,
@@ -385,6 +386,16 @@ impl Restorer {
                 biased;
                 lender = lender => Err(lender),
                 opened = here_or_in_store => Ok(opened?),
+            };
+            // A holder may have what the store has lost, and be slower to say so.
+            let opened = match opened {
+                Ok(Err(error @ (LayerError::Store(_) | LayerError::Corrupt(_))))
+                    if error.is_damage() =>
+                {
+                    let lender = self.holders.ask_lenders(&self.network, spec.id, lineage, false);
+                    lender.await.map_or(Ok(Err(error)), Err)
+                }
+                opened => opened,
             };
             draft = match opened {
                 Ok(Err(LayerError::NotHeld)) if draft.is_some() => {

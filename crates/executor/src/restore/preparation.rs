@@ -1,5 +1,7 @@
 //! A replica being built for a move or a suspected failure, which an assignment may take over.
 
+use std::sync::Arc;
+
 use driftwood_protocol::Checkpoint;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -14,8 +16,8 @@ pub struct Preparation {
     hurry: CancellationToken,
     /// Shared with the rounds before, which it may wait for, and with the restore that takes it over.
     progress: Progress,
-    /// What the replica is built from, unless it is new code.
-    base: Option<Checkpoint>,
+    /// Unless it is new code: what the replica is built from, and [its claim](crate::holder::Holders::expect_replica).
+    base: Option<(Checkpoint, Arc<()>)>,
 }
 
 /// Where an incarnation leaves the new code that has taken over from it.
@@ -36,7 +38,7 @@ impl std::fmt::Debug for Bequest {
 impl Preparation {
     /// Starts `round`, which is given a token that is cancelled once somebody is waiting for it.
     pub(super) fn start<F>(
-        base: Option<Checkpoint>,
+        base: Option<(Checkpoint, Arc<()>)>,
         progress: Progress,
         round: impl FnOnce(CancellationToken) -> F,
     ) -> Self
@@ -50,7 +52,7 @@ impl Preparation {
 
     /// Whether a restore from `checkpoint` could go on from its replica. If not, it is not worth waiting for.
     pub(super) fn may_serve(&self, checkpoint: &Checkpoint) -> bool {
-        self.base.as_ref().is_none_or(|base| base == checkpoint)
+        self.base.as_ref().is_none_or(|(base, _)| base == checkpoint)
     }
 
     pub fn progress(&self) -> Progress {

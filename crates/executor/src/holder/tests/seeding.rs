@@ -67,6 +67,29 @@ async fn every_program_gets_its_newest_parts_before_any_gets_its_base() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_program_gets_one_whole_standby_before_those_that_have_one_get_another() {
+    let [a, b, c, d] = Cluster::new().nodes().await;
+    let mut owners = Vec::new();
+    for program in 1..=12 {
+        owners.push(stored(&a, ProgramId(program), 2 * MIB).await);
+    }
+    let (covered, exposed) = owners.split_at_mut(9);
+    covered.iter_mut().for_each(|it| it.feed(&a, &[&b]));
+    exposed.iter_mut().for_each(|it| it.feed(&a, &[&d]));
+    until(|| covered.iter().all(|it| b.has(it)) && exposed.iter().all(|it| d.has(it))).await;
+    covered.iter_mut().for_each(|it| it.feed(&a, &[&b, &c]));
+    sleep(SECOND / 2).await;
+    // These are at the back of the queue when they lose their whole standby.
+    exposed.iter_mut().for_each(|it| it.feed(&a, &[&d, &c]));
+    sleep(SECOND / 2).await;
+    exposed.iter_mut().for_each(|it| it.feed(&a, &[&c]));
+
+    until(|| exposed.iter().all(|it| c.has(it))).await;
+    assert!(covered.iter().filter(|it| c.has(it)).count() <= 1);
+    until(|| covered.iter().all(|it| c.has(it))).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_base_is_finished_although_checkpoints_replace_it_and_connections_break_meanwhile() {
     let cluster = Cluster::new();
     let [a, b] = cluster.nodes().await;
