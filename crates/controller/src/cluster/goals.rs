@@ -407,6 +407,14 @@ impl Cluster {
         self.check_somewhere_to_go(name)?;
         for (&boot, executor) in self.fleet.executors().iter().filter(|(_, it)| it.name == name) {
             require(executor.is_empty(), || {
+                let mut departed = self.fleet.each(&executor.departed);
+                if let Some(it) = departed.find(|it| it.is_settled() && executor.owned().is_empty())
+                {
+                    return format!(
+                        "{} has left `{name}`, and waits for a standby to get a copy",
+                        it.spec.name
+                    );
+                }
                 let owned = || self.fleet.each(executor.owned());
                 let failure =
                     owned().find_map(|it| Some(it.placement_failure.as_ref()?.text.clone()));

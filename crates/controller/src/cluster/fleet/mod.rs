@@ -183,10 +183,12 @@ impl Fleet {
         }
     }
 
-    /// Forgets those of the programs that have left an executor which are live again, or have ended.
+    /// Forgets those of the programs that have left an executor which have ended, or are live again and not the only
+    /// whole copy outside the store.
     pub fn forget_settled_departures(&mut self, boot: Boot) {
         let Some(executor) = self.executors.get_mut(&boot) else { return };
-        let is_unsettled = |it: &Program| !it.is_settled() && !it.has_ended();
+        let is_unsettled =
+            |it: &Program| (!it.is_settled() || it.awaits_first_copy()) && !it.has_ended();
         executor.departed.retain(|id| self.programs.get(id).is_some_and(is_unsettled));
     }
 }

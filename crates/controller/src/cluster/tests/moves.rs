@@ -305,6 +305,50 @@ fn a_drained_executor_holds_nothing_until_it_is_undrained_even_if_it_restarts() 
     assert_eq!(world.load("e0"), 1);
 }
 
+/// `p0` is on `e0`, and has lost both standbys. The new ones have yet to get its base.
+fn with_no_whole_standby() -> World {
+    let mut world = World::with_programs(6, 6, 1);
+    world.nodes.iter_mut().for_each(|(name, node)| node.vitals.address = Some(name.clone()));
+    world.checkpoint("p0", &[1]);
+    world.pass(secs(1));
+    world.nodes.values_mut().for_each(|node| node.is_seeded_slowly = true);
+    let standbys = world.inspect("p0").standbys;
+    world.kill(&[&standbys[0], &standbys[1]]);
+    world.pass(secs(1));
+    world
+}
+
+#[test]
+fn a_drain_returns_only_once_each_program_that_has_left_has_a_whole_standby() {
+    let mut world = with_no_whole_standby();
+    let (id, refusal) = (world.incarnation("p0").program, world.command(drain("e0")).unwrap_err());
+    assert_eq!((refusal.kind, world.load("e0")), (RefusalKind::Pending, 0));
+    assert!(refusal.error.contains("waits for a standby"), "{refusal:?}");
+    assert_eq!(world.node_state("e0"), NodeState::Draining);
+
+    let standby = world.inspect("p0").standbys.remove(0);
+    world.node(&standby).supplies.clear();
+    world.report(&standby, world.nodes[&standby].holding(id));
+    world.command(drain("e0")).unwrap();
+}
+
+#[test]
+fn the_source_of_a_move_lends_its_chain_if_no_standby_can() {
+    let lenders = |mut world: World| {
+        let to = world.inspect("p0").standbys.remove(0);
+        world.command(migrate("p0", &to)).unwrap();
+        world.nodes[&to].received.iter().find_map(|order| match order {
+            Order::Prepare(it) => Some(it.holders.contains(&"e0".to_owned())),
+            _ => None,
+        })
+    };
+    assert_eq!(lenders(with_no_whole_standby()), Some(true));
+    let mut world = World::with_programs(3, 3, 1);
+    world.nodes.iter_mut().for_each(|(name, node)| node.vitals.address = Some(name.clone()));
+    world.pass(secs(1));
+    assert_eq!(lenders(world), Some(false));
+}
+
 #[test]
 fn a_drain_moves_several_at_once_and_gets_past_a_destination_that_fails() {
     let mut world = World::with_programs(3, 3, 60);
