@@ -26,6 +26,9 @@ ROOT = Path(__file__).resolve().parent.parent
 VICTIM, HEIR = "executor-0", "executor-1"
 BUSY_WINDOW_S = 5
 FOLLOW_S = 5
+WAITS_SHOWN = 4
+# Every user opens a conversation in the first moment, and those turns are let in a few at a time.
+OPENING_MS = 5000
 
 
 class Cluster:
@@ -90,6 +93,7 @@ def play(cluster: Cluster, args: argparse.Namespace, flags: list[str], cores: li
         idle_before = idle_s(cores)
         time.sleep(BUSY_WINDOW_S)
         busy = 1 - (idle_s(cores) - idle_before) / BUSY_WINDOW_S / len(cores)
+        owners = {it["name"]: it["executor"] for it in json.loads(cluster.run("ps", "--json"))}
         lost_at = time.time()
         cluster.signal(VICTIM, signal.SIGSTOP)
         time.sleep(FOLLOW_S)
@@ -100,8 +104,11 @@ def play(cluster: Cluster, args: argparse.Namespace, flags: list[str], cores: li
     finally:
         lab.kill()
     lost_ms = (lost_at - report["began_unix_s"]) * 1e3
-    waits = [(due_ms + ms > lost_ms, ms) for _, due_ms, ms, _ in report["long_waits"]]
+    long_waits = [it for it in report["long_waits"] if it[1] > OPENING_MS]
+    waits = [(due_ms + ms > lost_ms, ms) for _, due_ms, ms, _ in long_waits]
     before, after = (max((ms for is_after, ms in waits if is_after == it), default=0) for it in (False, True))
+    for harness, due_ms, ms, kind in sorted(long_waits, key=lambda it: -it[2])[:WAITS_SHOWN]:
+        print(f"  {ms} ms from {(due_ms - lost_ms) / 1e3:+.1f} s, for {kind}, first on {owners[f'lab-{harness}']}")
     verdict = "ok" if report["passed"] else f"THE LAB'S CHECKS FAILED: {report['violations'][:1]}"
     print(f"worst stall {after:.0f} ms, and {before:.0f} before the loss; the heir was {busy:.0%} busy; {verdict}")
     return bool(report["passed"])
