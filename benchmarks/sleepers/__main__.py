@@ -26,6 +26,7 @@ from .causes import complaints
 from .counter import deploy
 from .loopback import Loopback, LoopbackCluster
 from .measurements import Run
+from .releases import time_rollbacks, time_rollout
 
 RACKS = 15
 COUNTS = {
@@ -65,6 +66,11 @@ def parse() -> argparse.Namespace:
         action="store_true",
         help="before each loss, move every program that has a user to the executors that will go",
     )
+    parser.add_argument(
+        "--release",
+        choices=["rollout", "rollbacks"],
+        help="instead of the other measurements: upgrade all through the leader's loss, or undo two bad releases",
+    )
     losses = ["rack", "zone", "zone+metadata-leader"]
     parser.add_argument("--losses", nargs="*", choices=losses, default=["rack"] * 3)
     return parser.parse_args()
@@ -89,6 +95,8 @@ async def measure(run: Run) -> None:
     await run.fill()
     if run.args.grow:
         await run.grow()
+    if run.args.release:
+        return await (time_rollout if run.args.release == "rollout" else time_rollbacks)(run)
     await run.time_views()
     if run.args.wakes:
         await run.time_wakes()

@@ -1,5 +1,6 @@
 // Answers each request with how many it has had, so that a lost or repeated one shows.
 // With HEAP_MB, it first fills that much memory, and checks a page of it for each request.
+// With RELEASE=fatal it fails at a request for /bad, and with RELEASE=forgetful it drops the state that it is given.
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -14,8 +15,13 @@ static uint64_t noise(uint64_t index) {
     return (index ^ index >> 29) * 0xbf58476d1ce4e5b9;
 }
 
+static char in[4096];
+
+static int begins(const char *text, const char *start) {
+    return text && !strncmp(text, start, strlen(start));
+}
+
 static int read_request(int user) {
-    static char in[4096];
     int size = 0;
     for (in[0] = 0; !strstr(in, "\r\n\r\n"); in[size] = 0) {
         int count = read(user, in + size, sizeof in - 1 - size);
@@ -37,6 +43,13 @@ int main(void) {
     for (;;) {
         if (__wasi_sock_accept(listener, 0, &user)) continue;
         while (read_request(user)) {
+            if (strstr(in, " /.driftwood/state ")) {
+                if (begins(in, "PUT") && !begins(getenv("RELEASE"), "forgetful"))
+                    requests = atoi(strstr(in, "\r\n\r\n") + 4);
+                dprintf(user, "HTTP/1.1 200 OK\r\nDriftwood-State: 1\r\nContent-Length: 9\r\n\r\n%09u", requests);
+                break;
+            }
+            if (begins(in, "GET /bad") && begins(getenv("RELEASE"), "fatal")) abort();
             size_t index = noise(++requests) % words;
             if (heap[index] != noise(index)) abort();
             dprintf(user, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n%09u", requests);

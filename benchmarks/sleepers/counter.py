@@ -15,5 +15,12 @@ def deploy(cluster: Cluster) -> None:
     caches = {f"ZIG_{it}_CACHE_DIR": f"{REPOSITORY}/target/zig" for it in ("GLOBAL", "LOCAL")}
     files = ["--target=wasm32-wasi", str(source), "-o", f"{work}/counter.wasm"]
     subprocess.run(zig + files, env=os.environ | caches, check=True)
-    (work / "app.toml").write_text('name = "counter"\nmodule = "counter.wasm"\n')
-    subprocess.run([cluster.binary, "deploy", work / "app.toml"], env=cluster.env, check=True)
+    deploy_release(cluster)
+
+
+def deploy_release(cluster: Cluster, app: str = "counter", **env: str) -> None:
+    """The same module. Another environment makes it new code."""
+    lines = [f'name = "{app}"', 'module = "counter.wasm"', *(f'env.{k} = "{env[k]}"' for k in env)]
+    manifest = cluster.work / "app.toml"
+    manifest.write_text("\n".join(lines))
+    subprocess.run([cluster.binary, "deploy", manifest], env=cluster.env, check=True)

@@ -78,8 +78,8 @@ class Run:
         self.last_problem = next(iter(status["problems"]), self.last_problem)
         return not status["problems"]
 
-    async def start(self, name: str, **env: str) -> None:
-        body = {"app": "counter", "name": name, "env": env, "request": name}
+    async def start(self, name: str, app: str = "counter", **env: str) -> None:
+        body = {"app": app, "name": name, "env": env, "request": name}
         urls = (await self.api.ask("programs", body))["urls"]
         self.paths[name] = urlparse(next(iter(urls.values()))).path
 

@@ -497,6 +497,7 @@ The independent reviews that found these were made by models.
 - [`retry` succeeded for programs that had failed again](retry-succeeded-for-programs-that-failed-again.md)
 - [A roll missed a first call that began after a second](roll-missed-a-late-first-call.md)
 - [A bad release took down every program of its app](roll-outran-its-failures.md)
+- [A roll never passed three agents that awaited an approval](roll-never-passed-waiting-agents.md)
 - [A roll trusted programs that had shown nothing](roll-trusted-programs-that-had-shown-nothing.md)
 - [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
 - [A Node script that had its answer waited until the program had read its request](script-waited-for-its-request-to-be-read.md)

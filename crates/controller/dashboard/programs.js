@@ -3,10 +3,11 @@
 import { badges, byId, faint, grid, h, show, size } from "./dom.js";
 import { know } from "./facts.js";
 import { present } from "./present.js";
+import * as releases from "./releases.js";
 
 /** @import { Fact } from "./facts.js" */
 /** @typedef {{cpu_millicores: number, memory_bytes: number, storage_bytes: number}} Usage */
-/** @typedef {{name: string, programs: Record<string, number>, usage: Usage}} App */
+/** @typedef {{name: string, programs: Record<string, number>, usage: Usage} & import("./releases.js").Released} App */
 /** @typedef {{name: string, app: string, state: string, stopping: boolean, held: boolean, paused: boolean, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
 
 const PAGE = 50;
@@ -29,7 +30,8 @@ function link(filter) {
 export function draw(address) {
   /** @type {Fact<App[]>} */
   const apps = know("apps");
-  present(byId("apps"), apps, (all) => (all.length ? grid(["App", ...USAGE, "Programs"], all.map(appRow)) : faint("None has been deployed.")));
+  present(byId("apps"), apps, (all) => (all.length ? grid(["App", ...USAGE, "Programs", "By revision"], all.map(appRow)) : faint("None has been deployed.")));
+  releases.draw(address.get("app"), apps);
   const names = new Set([...(apps.value ?? []).map((it) => it.name), ...address.getAll("app")]);
   show(byId("app"), h("option", { value: "" }, "Any app"), [...names].map((name) => h("option", { value: name }, name)));
   for (const field of fields) {
@@ -65,11 +67,11 @@ function figures({ cpu_millicores, memory_bytes, storage_bytes }) {
 }
 
 /** @param {App} app @returns {unknown[]} */
-function appRow({ name: app, programs, usage }) {
+function appRow({ name: app, programs, usage, ...rest }) {
   const states = Object.entries(programs).map(([state, number]) =>
     h("a", { class: `badge ${state}`, href: link({ app, state }) }, `${number.toLocaleString()} ${state}`),
   );
-  return [h("a", { href: link({ app }) }, app), ...figures(usage), states];
+  return [h("a", { href: link({ app }) }, app), ...figures(usage), states, releases.summary({ name: app, ...rest })];
 }
 
 /** @param {Program} program @returns {unknown[]} */

@@ -183,6 +183,22 @@ impl Handle {
         self.respond(|cluster, _| cluster.capacity()).await
     }
 
+    /// How far an app's last rollout has got.
+    pub async fn rollout(&self, app: &str) -> Result<crate::view::RolloutView, Refusal> {
+        let app = app.to_owned();
+        self.read(move |it| it.rollout(&app)).await?
+    }
+
+    /// A page of the programs of which that has something to say.
+    pub async fn stragglers(
+        &self,
+        app: &str,
+        from: driftwood_protocol::ProgramId,
+    ) -> Result<Vec<crate::view::Straggler>, Refusal> {
+        let app = app.to_owned();
+        self.read(move |it| it.stragglers(&app, from)).await?
+    }
+
     /// Every app.
     pub async fn apps(&self) -> Result<Vec<AppView>, Refusal> {
         self.read(Cluster::apps).await

@@ -34,7 +34,7 @@ mod stored_console;
 mod vault;
 pub mod view;
 
-pub use cluster::{Answer, Command, Policy};
+pub use cluster::{Answer, Command, Policy, Steer};
 pub use controller::{Config, Controller, Stopped, Stores};
 pub use custody::{Bookie, MetadataDisks, SecondCluster, confirmed_generation, note_disks};
 pub use handle::{Handle, Leadership};

@@ -415,6 +415,8 @@ pub enum Report {
     AccessKnown(Incarnation, AccessVersion),
     /// The upgrade to the spec with this `uid` is off, and the old code goes on.
     NotUpgraded(Incarnation, String, NotUpgraded),
+    /// The program was [busy](NotUpgraded::Busy), and has finished a turn since. Sent once.
+    TurnEnded(ProgramId),
     /// The answer to `Locate`: whatever any peer has seen by now was caused by entries of its log
     /// before this durable position.
     Located(u64, Position),

@@ -65,6 +65,10 @@ pub struct Review {
     pub past: Option<Past>,
     /// With none, it is the start of a last, unfinished turn that had one input.
     pub before: Option<Before>,
+    /// The `uid` of the code that ran until [`Before::Upgrade`], if the `past` has its end.
+    pub handed_over: Option<String>,
+    /// Whether a failed program loses its last, unfinished turn whatever that had, since its code is to go.
+    pub is_rollback: bool,
     /// Whether the program has ended against its will.
     pub has_failed: bool,
     /// Whether its journal cannot be replayed to the end.

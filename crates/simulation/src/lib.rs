@@ -30,6 +30,7 @@ mod outages;
 mod overload;
 mod peers;
 mod quiet_links;
+mod releases;
 mod rewinds;
 mod scenario;
 mod second_loss;

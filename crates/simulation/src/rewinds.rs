@@ -68,7 +68,7 @@ pub async fn play(operator: &Operator) {
     operator.execute(Command::Start(Start { app, name, request, ..Start::default() })).await;
 
     let mut play = Play { operator, seen, forks: BTreeSet::new(), last_left: 0 };
-    let credential = play.credential(NAME).await;
+    let credential = credential(operator, NAME).await;
     for _ in 0..chance::within(1..4) {
         operator.tasks.spawn(keep_visiting(
             operator.clone(),
@@ -183,7 +183,7 @@ impl Play<'_> {
 
     /// Nothing, if the program has failed.
     async fn read(&self, name: &str) -> Option<List> {
-        let (credential, began) = (self.credential(name).await, now());
+        let (credential, began) = (credential(self.operator, name).await, now());
         loop {
             let state = async |leader: Handle| Ok(leader.inspect(name).await?.program.state);
             match self.operator.retry("inspect a program", state).await {
@@ -211,15 +211,15 @@ impl Play<'_> {
         };
         self.operator.retry("read a spec", uid).await
     }
+}
 
-    async fn credential(&self, name: &str) -> String {
-        let url = async |leader: Handle| {
-            let url = leader.inspect(name).await?.program.urls.pop_first();
-            Ok(url.ok_or(RefusalKind::Pending.because("it has none"))?.1)
-        };
-        let url = self.operator.retry("find a program's URL", url).await;
-        url.split('/').nth(3).expect("a URL has a credential").to_owned()
-    }
+pub async fn credential(operator: &Operator, name: &str) -> String {
+    let url = async |leader: Handle| {
+        let url = leader.inspect(name).await?.program.urls.pop_first();
+        Ok(url.ok_or(RefusalKind::Pending.because("it has none"))?.1)
+    };
+    let url = operator.retry("find a program's URL", url).await;
+    url.split('/').nth(3).expect("a URL has a credential").to_owned()
 }
 
 async fn keep_visiting(operator: Operator, credential: String, seen: Arc<Mutex<Seen>>) {
@@ -233,7 +233,12 @@ async fn keep_visiting(operator: Operator, credential: String, seen: Arc<Mutex<S
     }
 }
 
-async fn visit(operator: &Operator, credential: &str, note: &str, resumes: bool) -> Option<List> {
+pub async fn visit(
+    operator: &Operator,
+    credential: &str,
+    note: &str,
+    resumes: bool,
+) -> Option<List> {
     let anchors = operator.cluster.all(Host::Anchor);
     let request = format!("GET /{credential}/{note} HTTP/1.1\r\nHost: anchor\r\n\r\n");
     let answer = async {

@@ -111,6 +111,8 @@ pub enum Scenario {
     OverloadOfRequests,
     /// A program of its own is rewound again and again, with faults of one kind that aim at the steps of that.
     Rewinds,
+    /// An app of its own gets a release and perhaps a rollback, likewise.
+    Releases,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -252,6 +254,7 @@ impl FromStr for Scenario {
             Self::Overload,
             Self::OverloadOfRequests,
             Self::Rewinds,
+            Self::Releases,
         ];
         let mut all = of_faults.chain(plain).chain(Risk::ALL.map(Self::LastCopy));
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -316,6 +319,9 @@ pub async fn play(scenario: Option<Scenario>) {
     if scenario == Scenario::Rewinds {
         return crate::rewinds::play(&operator).await;
     }
+    if scenario == Scenario::Releases {
+        return crate::releases::play(&operator).await;
+    }
     server::start(&operator.cluster);
     if lulls != Lulls::None {
         operator.tasks.spawn(long_sleeps::watch(operator.clone()));
@@ -344,7 +350,7 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Overload | Scenario::Histories => {
             unreachable!("another has been drawn in the place of each of these")
         }
-        Scenario::OverloadOfRequests | Scenario::Rewinds => {
+        Scenario::OverloadOfRequests | Scenario::Rewinds | Scenario::Releases => {
             unreachable!("it has programs of its own")
         }
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),

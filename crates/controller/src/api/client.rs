@@ -306,22 +306,39 @@ impl Client {
 
     /// Returns once every live executor can run the app.
     pub async fn deploy(&self, upload: &Upload) -> Result<AppView, Refusal> {
+        self.deploy_for(None, upload).await
+    }
+
+    /// The same as a canary, if a share of the app's programs is given.
+    pub async fn deploy_for(
+        &self,
+        share: Option<crate::view::Share>,
+        upload: &Upload,
+    ) -> Result<AppView, Refusal> {
         // Any answer brings a stamp, without which the upload would be sent twice.
         let apps = self.apps().await?;
         let name = upload.manifest.parse::<crate::Manifest>().map(|it| it.name).ok();
         let has_base = |it: &AppView| Some(&it.name) == name.as_ref() && it.module.base().is_some();
         if let Some(project) = Project::of(&upload.wasm).filter(|_| apps.iter().any(has_base)) {
-            match self.upload(&Upload { wasm: project.abridged().into(), ..upload.clone() }).await {
+            match self
+                .upload(share, &Upload { wasm: project.abridged().into(), ..upload.clone() })
+                .await
+            {
                 Err(refusal) if refusal.kind == NotFound => {}
                 outcome => return outcome,
             }
         }
-        self.upload(upload).await
+        self.upload(share, upload).await
     }
 
-    async fn upload(&self, upload: &Upload) -> Result<AppView, Refusal> {
+    async fn upload(
+        &self,
+        share: Option<crate::view::Share>,
+        upload: &Upload,
+    ) -> Result<AppView, Refusal> {
+        let query = share.map(|it| format!("?canary={}", f64::from(it))).unwrap_or_default();
         let body = postcard::to_stdvec(upload).expect("an upload is plain data");
-        parse(&self.call(Method::POST, "/v1/apps", body.into()).await?)
+        parse(&self.call(Method::POST, &format!("/v1/apps{query}"), body.into()).await?)
     }
 
     /// Removes an app that has no programs.

@@ -13,7 +13,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 19] = [
+const FILES: [(&str, &str, &str); 20] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
@@ -29,6 +29,7 @@ const FILES: [(&str, &str, &str); 19] = [
     asset!("present.js", "text/javascript"),
     asset!("program.js", "text/javascript"),
     asset!("programs.js", "text/javascript"),
+    asset!("releases.js", "text/javascript"),
     asset!("sign-in.js", "text/javascript"),
     asset!("streamed.js", "text/javascript"),
     asset!("turn.js", "text/javascript"),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Extension;
+use axum::extract::Query;
 use bytes::Bytes;
 use driftwood_checkpoint::Error as StoreError;
 use driftwood_protocol::ModuleHash;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Api;
 use super::filter::Filtered;
 use crate::cluster::Cluster;
-use crate::view::{AppView, Refusal, RefusalKind};
+use crate::view::{AppView, Refusal, RefusalKind, Share};
 use crate::{App, Command, Manifest};
 
 /// Turns Wasm into what executors run. Calls block for seconds. Errors are shown to the author.
@@ -54,10 +55,19 @@ pub struct Upload {
     pub files: BTreeMap<String, Bytes>,
 }
 
+#[derive(Deserialize)]
+pub(super) struct Canary {
+    /// In percent.
+    canary: Option<String>,
+}
+
 pub(super) async fn deploy(
     Extension(api): Extension<Api>,
+    Query(Canary { canary }): Query<Canary>,
     body: Bytes,
 ) -> Result<Filtered<AppView>, Refusal> {
+    let canary = canary.map(|it| format!("{}%", it.trim_end_matches('%')).parse::<Share>());
+    let canary = canary.transpose().map_err(|why| RefusalKind::Invalid.because(why))?;
     let Upload { manifest, wasm, files } = postcard::from_bytes(&body)
         .map_err(|error| RefusalKind::Invalid.because(format!("this is not an upload: {error}")))?;
     drop(body);
@@ -70,7 +80,12 @@ pub(super) async fn deploy(
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
     let name = manifest.name.clone();
-    api.handle.command(Command::Deploy(App { manifest, module: module.clone() })).await?;
+    let app = App { manifest, module: module.clone() };
+    let command = match canary {
+        Some(share) => Command::DeployCanary(app, share),
+        None => Command::Deploy(app),
+    };
+    api.handle.command(command).await?;
     let view = api.handle.apps().await?.into_iter().find(|view| view.name == name);
     let view =
         view.ok_or_else(|| RefusalKind::NotFound.because("the app was removed meanwhile"))?;

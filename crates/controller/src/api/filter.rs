@@ -19,7 +19,8 @@ use crate::backup::{Catalog, Page};
 use crate::view::{
     AppView, AuditEntry, Capacity, Event, Forked, Grant, Inspection, IssuedToken, KeyView,
     KeysView, NodeView, ProgramView, Quota, RefusalKind, Replaying, RevisionView, Rewound,
-    SecretView, StatusView, StreamView, Token, TokenRole, TracedTurn, TurnList, TurnView,
+    RolloutView, SecretView, StatusView, Straggler, StreamView, Token, TokenRole, TracedTurn,
+    TurnList, TurnView,
 };
 
 tokio::task_local! {
@@ -187,7 +188,7 @@ fn totals(vitals: &Vitals) -> Vitals {
 
 impl Filter for AppView {
     fn filter(&mut self, grant: &Grant) -> bool {
-        pass!(self => AppView { module, revision, programs, usage; name });
+        pass!(self => AppView { module, revision, programs, revisions, rollout, usage; name });
         grant.covers(name)
     }
 }
@@ -210,11 +211,32 @@ impl Filter for BTreeMap<String, Quota> {
     }
 }
 
-// The next three name no app. The leader has checked the one that was asked about.
+// The next five name no app. The leader has checked the one that was asked about.
 
 impl Filter for RevisionView {
     fn filter(&mut self, _: &Grant) -> bool {
         pass!(self => RevisionView { revision, module, deployed_at_ms, changes, current });
+        true
+    }
+}
+
+impl Filter for RolloutView {
+    fn filter(&mut self, _: &Grant) -> bool {
+        pass!(self => RolloutView {
+            revision, kind, is_settled, stopped, up_to_date, under_way, waiting, not_tried, failures,
+            rewound, turns_left_behind
+        });
+        true
+    }
+}
+
+/// A reason may be the program's own words.
+impl Filter for Straggler {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => Straggler { id, name, hitch; why });
+        if grant.role == TokenRole::Read {
+            why.clear();
+        }
         true
     }
 }

@@ -31,9 +31,14 @@ pub fn others() -> Vec<Route> {
     let bare = |route: MethodRouter| route.route_layer(map_request(malformed::refuse_body));
     vec![
         ("/v1/apps", get(routes::apps), Read, Apps, &[]),
-        ("/v1/apps", large(post(deploy::deploy)), Deploy, Apps, &[]),
+        ("/v1/apps", large(post(deploy::deploy)), Deploy, Apps, &["canary"]),
         ("/v1/apps/{name}", bare(delete(routes::remove_app)), Deploy, Apps, &[]),
         ("/v1/apps/{name}/revisions", get(revisions::list), Read, Apps, &[]),
+        ("/v1/apps/{name}/upgrade", post(revisions::upgrade), Deploy, Apps, &[]),
+        ("/v1/apps/{name}/promote", post(revisions::promote), Deploy, Apps, &[]),
+        ("/v1/apps/{name}/rollback", post(revisions::rollback), Deploy, Apps, &[]),
+        ("/v1/apps/{name}/rollout", get(revisions::rollout), Read, Apps, &[]),
+        ("/v1/apps/{name}/stragglers", get(revisions::stragglers), Read, Apps, &["from"]),
         ("/v1/programs", post(routes::start), Start, Apps, &[]),
         ("/v1/programs/{name}", get(routes::inspect), Read, Apps, ID),
         ("/v1/programs/{name}", bare(delete(routes::remove)), Start, Apps, ID),

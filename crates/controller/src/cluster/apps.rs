@@ -6,7 +6,7 @@ use driftwood_protocol::naming::NAME_BYTES_MAX;
 use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 
-use crate::records::{App, Revisions, to_json};
+use crate::records::{App, Revisions, Rollout, to_json};
 use crate::view::RefusalKind::{Invalid, NotFound};
 use crate::view::{Refusal, Start};
 
@@ -15,9 +15,9 @@ const SPEC_BYTES_MAX: usize = 128 << 10;
 #[derive(Default)]
 pub struct Apps {
     revisions: BTreeMap<String, Revisions>,
-    /// The current one of each.
+    /// The [standard](Revisions::standard) one of each.
     deployed: BTreeMap<String, App>,
-    /// How many current revisions and programs use each module. One has no user only while it is `kept`.
+    /// How many programs, and revisions that new ones may get, use each module. One has no user only while it is `kept`.
     modules: BTreeMap<ModuleHash, usize>,
     /// How many revisions, archives and overlays name each module.
     kept: BTreeMap<ModuleHash, usize>,
@@ -26,10 +26,18 @@ pub struct Apps {
 impl Apps {
     /// A follower has read this.
     pub fn handle_stored(&mut self, name: &str, revisions: Option<Revisions>) {
-        revisions.iter().for_each(|it| _ = self.add_user(&it.current().app.module));
-        if let Some(old) = self.replace(name, revisions) {
-            self.remove_user(&old.current().app.module);
-        }
+        revisions.iter().flat_map(Revisions::modules_in_use).for_each(|it| _ = self.add_user(it));
+        let old = self.replace(name, revisions);
+        old.iter().flat_map(Revisions::modules_in_use).for_each(|it| _ = self.remove_user(it));
+    }
+
+    pub fn all_revisions(&self) -> impl Iterator<Item = (&String, &Revisions)> {
+        self.revisions.iter()
+    }
+
+    /// For its counts. The caller has it saved.
+    pub fn rollout_mut(&mut self, name: &str) -> Option<&mut Rollout> {
+        self.revisions.get_mut(name)?.rollout_mut()
     }
 
     pub fn deployed(&self) -> &BTreeMap<String, App> {
@@ -51,14 +59,14 @@ impl Apps {
         Some(self.revisions.get(&spec.app)?.of(spec)?.number)
     }
 
-    /// Returns what the app had. The caller adds a user to the one current module, and takes one from the other.
+    /// Returns what the app had. The caller adds a user to the new modules in use, and takes one from the old.
     pub fn replace(&mut self, name: &str, new: Option<Revisions>) -> Option<Revisions> {
         let old = self.revisions.remove(name);
         self.deployed.remove(name);
         if let Some(new) = new {
             crate::metrics::begin_at_zero(name);
             new.modules().for_each(|module| self.keep_module(module));
-            self.deployed.insert(name.to_owned(), new.current().app.clone());
+            self.deployed.insert(name.to_owned(), new.standard().app.clone());
             self.revisions.insert(name.to_owned(), new);
         } else {
             crate::metrics::forget(name);
@@ -143,12 +151,16 @@ impl Apps {
     }
 
     /// A spec that lacks only its ids.
-    pub fn specify(&self, start: &Start) -> Result<Spec, Refusal> {
-        specify(self.latest(&start.app)?, start)
+    pub fn specify(&self, start: &Start, id: ProgramId) -> Result<Spec, Refusal> {
+        specify(&self.of_deployed(&start.app)?.for_new_program(id).app, start)
     }
 
-    fn latest(&self, name: &str) -> Result<&App, Refusal> {
-        self.deployed.get(name).ok_or_else(|| {
+    pub fn latest(&self, name: &str) -> Result<&App, Refusal> {
+        Ok(&self.of_deployed(name)?.current().app)
+    }
+
+    fn of_deployed(&self, name: &str) -> Result<&Revisions, Refusal> {
+        self.revisions.get(name).ok_or_else(|| {
             NotFound
                 .because(format!("there is no app `{name}`"))
                 .help("deploy it first, with `driftwood deploy PATH/driftwood.toml`")
@@ -163,7 +175,7 @@ pub fn check_can_start(app: &App) -> Result<(), Refusal> {
     specify(app, &Start { name, env, ..Start::default() }).map(drop)
 }
 
-fn respecify(deployed: &App, old: &Spec) -> Result<Spec, Refusal> {
+pub fn respecify(deployed: &App, old: &Spec) -> Result<Spec, Refusal> {
     let mut env = old.env.clone();
     env.retain(|name, _| old.own_env.contains(name));
     let (app, name) = (old.app.clone(), old.name.clone());

@@ -10,6 +10,7 @@ use std::time::Duration;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Order, millis};
 use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
+use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::trace::Unread;
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Boot, History, KeyId, Lineage, Position, ProgramId, Spec};
@@ -116,6 +117,14 @@ impl Cluster {
             left_behind_from.into_iter().for_each(|n| it.leave_behind(n))
         });
         self.review_archive_soon(id);
+    }
+
+    /// Follows that, if the program is about to get new code.
+    pub(super) fn keep_way_back(&mut self, id: ProgramId, old_code: Option<OldCode>) {
+        let Some(Program { spec, record, .. }) = self.fleet.program(id) else { return };
+        let (last, now_ms) =
+            (self.closed_point(spec, record.history.latest.clone()), self.clock_ms());
+        self.change_archive(id, |it, _| it.keep_hand_over(last, old_code, now_ms));
     }
 
     /// Its spec has changed, or what recovery keeps of it.
@@ -236,19 +245,22 @@ impl Cluster {
     fn archive(&mut self, id: ProgramId, lineage: Lineage, end: Option<u64>) {
         let now_ms = self.clock_ms();
         let Some(Program { spec, .. }) = self.fleet.program(id) else { return };
-        let Lineage { checkpoint, mut spans, parent, .. } = lineage;
-        spans.retain(|it| it.to.is_some() && !it.range().is_empty());
-        let point = Point {
-            lineage: Lineage { checkpoint, spans, ..Lineage::default() },
-            end,
-            // It would keep another program's past.
-            lacks_checkpoint: parent.is_some(),
-            ..self.point_of(spec)
-        };
+        let point = Point { end, ..self.closed_point(spec, lineage) };
         let retention = spec.history;
         self.change_archive(id, |it, _| {
             retention.into_iter().for_each(|to| it.extend(point.clone(), to, now_ms))
         });
+    }
+
+    fn closed_point(&self, spec: &Spec, lineage: Lineage) -> Point {
+        let Lineage { checkpoint, mut spans, parent, .. } = lineage;
+        spans.retain(|it| it.to.is_some() && !it.range().is_empty());
+        Point {
+            lineage: Lineage { checkpoint, spans, ..Lineage::default() },
+            // It would keep another program's past.
+            lacks_checkpoint: parent.is_some(),
+            ..self.point_of(spec)
+        }
     }
 
     fn review_archive(&mut self, id: ProgramId) {
@@ -256,6 +268,9 @@ impl Cluster {
         self.change_archive(id, |it, of| {
             let nothing = History::default();
             let recovery = if of.keeps_history() { &of.record.history } else { &nothing };
+            if !of.has_past() {
+                it.forget_hand_overs(u64::MAX);
+            }
             it.trim(of.spec.history, recovery, now_ms);
         });
         let since_ms = self.fleet.program(id).and_then(|it| it.record.archive.uncopied_since_ms());

@@ -25,7 +25,7 @@ use crate::manifest::{check_env, check_env_fits, check_new_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Rewind, Start};
-use crate::view::{Quota, QuotaChange, Release, StreamView, TokenRequest, Upgrade};
+use crate::view::{Quota, QuotaChange, Release, Share, StreamView, TokenRequest, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
@@ -40,6 +40,10 @@ pub enum Command {
     RemoveApp(String),
     /// Done once every live executor has loaded the module, which is in the store.
     Deploy(App),
+    /// The same, and that share of the app's programs is to run it.
+    DeployCanary(App, Share),
+    /// Say which revision an app's programs are to run. Done once that is saved. The number is the same in all tries.
+    Steer(String, super::Steer, Option<u64>),
     /// Done once the program is live or has ended.
     Start(Start),
     /// Done once the program is live on another executor.
@@ -231,7 +235,9 @@ impl Cluster {
             }
             Command::Reserve(module, edition) => self.reserve(module, edition),
             Command::RemoveApp(name) => self.remove_app(name),
-            Command::Deploy(app) => self.deploy(app),
+            Command::Deploy(app) => self.deploy(app, None),
+            Command::DeployCanary(app, share) => self.deploy(app, Some(share)),
+            Command::Steer(app, steer, call) => self.steer(app, steer, call),
             Command::Start(start) => {
                 check_env(&start.env).and_then(|()| self.start(start)).map(Goal::Live)
             }
@@ -350,7 +356,7 @@ impl Cluster {
         start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
         check_env_fits(&start.env)?;
         crate::view::check_labels(&start.labels)?;
-        let spec = self.apps.specify(&start)?;
+        let spec = self.apps.specify(&start, self.fleet.next_id())?;
         self.check_quota(&spec.app, 1, spec.memory_bytes)?;
         let owner = self.home_for(&spec.module, None)?;
         let spec = Spec { id: self.fleet.next_id(), uid: self.leader.random_uid(), ..spec };
@@ -418,7 +424,7 @@ impl Cluster {
     pub(super) fn delete_program(&mut self, id: ProgramId) {
         let Some(program) = self.fleet.program(id) else { return };
         self.door.reservations.handle_removal(&program.spec.name, &mut self.unsaved);
-        self.change_archive(id, |it, _| it.trim(None, &History::default(), 0));
+        self.change_archive(id, |it, _| it.trim(None, &History::default(), u64::MAX));
         self.fleet.change(id, |it| (it.removed, it.record.history) = (true, History::default()));
         self.review_standbys(id);
         self.unsaved.urgently(Key::Program(id));

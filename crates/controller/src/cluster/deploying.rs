@@ -9,7 +9,7 @@ use super::goals::Goal;
 use crate::Manifest;
 use crate::records::{App, Key, Revisions};
 use crate::view::RefusalKind::{Conflict, Pending};
-use crate::view::{Refusal, RevisionView};
+use crate::view::{Refusal, RevisionView, Share};
 
 /// The caller deploys again, which gives the module a new name.
 const COLLECTED_MEANWHILE: &str = "unused modules may have been deleted during the deploy";
@@ -28,7 +28,7 @@ impl Cluster {
         Ok(Goal::Confirmed)
     }
 
-    pub(super) fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
+    pub(super) fn deploy(&mut self, app: App, canary: Option<Share>) -> Result<Goal, Refusal> {
         // A base that was not stored again is safe from the retiring of a key only while it is in use.
         let is_kept = |base| {
             self.apps.modules().contains_key(&base) || self.unused_modules.is_reserved(&base)
@@ -41,18 +41,26 @@ impl Cluster {
         self.check_name_is_distinct(&app.manifest.name)?;
         self.bind_secrets(&app.manifest)?;
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
-        if self.apps.deployed().get(&name) != Some(&app) {
-            let revisions = match self.apps.revisions(&name).cloned() {
-                Ok(mut revisions) => {
-                    revisions.deploy(app, self.now_ms());
-                    revisions
-                }
-                Err(_) => Revisions::first(app, Some(self.now_ms())),
-            };
+        let old = self.apps.revisions(&name).ok().cloned();
+        let is_new = old.as_ref().is_none_or(|it| it.current().app != app);
+        let mut revisions = match old.clone() {
+            Some(mut revisions) if is_new => {
+                revisions.deploy(app, self.now_ms());
+                revisions
+            }
+            revisions => revisions.unwrap_or_else(|| Revisions::first(app, Some(self.now_ms()))),
+        };
+        if is_new {
             let number = revisions.current().number;
-            self.set_revisions(&name, Some(revisions));
             let text = format!("was deployed as module {:.12}, in revision {number}", module.0);
             self.record_event(name.clone(), text);
+        }
+        match canary {
+            Some(share) => self.make_canary(&mut revisions, share),
+            None => revisions.end_canary(),
+        }
+        if old.as_ref() != Some(&revisions) {
+            self.set_revisions(&name, Some(revisions));
         }
         module.with_base().for_each(|it| self.audit.reconsider(Subject::Module(it), self.now));
         Ok(Goal::Deployed(name))
@@ -91,7 +99,7 @@ impl Cluster {
 
     /// The app as it is deployed, unless the store is known to lack some of its module.
     pub fn sound_app(&self, name: &str) -> Option<App> {
-        self.apps.deployed().get(name).filter(|it| !self.audit.lacks_module(&it.module)).cloned()
+        self.apps.latest(name).ok().filter(|it| !self.audit.lacks_module(&it.module)).cloned()
     }
 
     /// Oldest first.
@@ -110,20 +118,20 @@ impl Cluster {
         Ok(views.collect())
     }
 
-    fn bind_secrets(&mut self, manifest: &Manifest) -> Result<(), Refusal> {
+    pub(super) fn bind_secrets(&mut self, manifest: &Manifest) -> Result<(), Refusal> {
         let has_changed = self.secrets.bind(manifest)?;
         self.save_secrets(has_changed);
         Ok(())
     }
 
-    fn set_revisions(&mut self, name: &str, new: Option<Revisions>) {
+    pub(super) fn set_revisions(&mut self, name: &str, new: Option<Revisions>) {
         let (key, logins, lifetimes) =
             (Key::App(name.to_owned()), self.logins(), self.idle_lifetimes_ms());
-        new.iter().for_each(|it| self.use_module(&it.current().app.module));
+        new.iter().flat_map(Revisions::modules_in_use).for_each(|it| self.use_module(it));
         let module_count = self.apps.modules().len();
         if let Some(old) = self.apps.replace(name, new) {
             old.modules().for_each(|it| self.unused_modules.handle_release(it, key.clone()));
-            self.release_module(&old.current().app.module, key.clone());
+            old.modules_in_use().for_each(|it| self.release_module(it, key.clone()));
         }
         if module_count != self.apps.modules().len() {
             self.send_modules();
@@ -134,6 +142,7 @@ impl Cluster {
         if lifetimes != self.idle_lifetimes_ms() {
             self.send_cluster_info();
         }
+        self.review_roll(name);
         self.unsaved.urgently(key);
     }
 }

@@ -7,6 +7,8 @@ use driftwood_protocol::control::{
     ASSIGNMENTS_MAX, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
+use driftwood_protocol::stream::Summary;
+use driftwood_protocol::turn::Turn;
 use driftwood_protocol::{Boot, ModuleHash, Page, ProgramId};
 
 use super::door::Asker;
@@ -78,6 +80,12 @@ impl Cluster {
         }
     }
 
+    fn handle_streams(&mut self, request: u64, streams: Vec<Summary>, last_turn: Option<Turn>) {
+        self.handle_look(request, &streams);
+        let views = streams.into_iter().map(|it| self.stream(it)).collect();
+        self.handle_reading(RequestId(request), Answer::Streams(views, last_turn));
+    }
+
     pub(super) fn handle_report(&mut self, session: SessionId, report: Report) {
         let Some(boot) = self.membership.admitted_boot(session) else {
             return self.handle_newcomers_report(session, report);
@@ -122,6 +130,7 @@ impl Cluster {
             {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
+            Report::TurnEnded(id) => self.handle_turn_ended(id),
             Report::LookUp(anchor, number, it) => {
                 self.handle_lookup(Asker::Through(boot, anchor), number, it)
             }
@@ -167,8 +176,7 @@ impl Cluster {
                 self.handle_reading(RequestId(request), Answer::Console(excerpt));
             }
             Report::Streams { request, streams, last_turn } => {
-                let views = streams.into_iter().map(|it| self.stream(it)).collect();
-                self.handle_reading(RequestId(request), Answer::Streams(views, last_turn));
+                self.handle_streams(request, streams, last_turn)
             }
             Report::Usage(usage) => _ = self.fleet.executor_mut(boot).map(|it| it.usage = usage),
             Report::Copied(request, reply) => self.handle_copied(request, reply),

@@ -12,6 +12,7 @@ use super::fleet::Program;
 use super::goals::Goal;
 use super::pending_fork::{PendingFork, Source};
 use super::reviews::refusal_of;
+use super::rewinding::Rewinder;
 use super::{Answer, Cluster, RequestId};
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Invalid, Pending, Unavailable};
@@ -39,7 +40,12 @@ impl Cluster {
             Source::Owner(_) => self.locate_once_proved(parent.incarnation(), question),
             Source::Review(_) => {
                 let (of, before) = (parent.incarnation(), pending.fork.before);
-                pending.handle_asked(self.ask_for_review(of, before, Purpose::Fork)?);
+                pending.handle_asked(self.ask_for_review(
+                    of,
+                    before,
+                    Purpose::Fork,
+                    Rewinder::Operator,
+                )?);
             }
             Source::NotYet => {}
         }

@@ -14,6 +14,7 @@ use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::last_output::stored_console;
 use super::pending_fork::PendingFork;
 use super::policies::{evacuation, requests};
+use super::rewinding::Rewinder;
 use super::{Answer, Caller, Cluster, Output, RequestId};
 use crate::records::{Key, NameDigest};
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
@@ -232,7 +233,7 @@ impl Cluster {
                 self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
             Goal::Upgraded(id, how) => self.advance_upgrade(*id, how, waiter.since)?,
-            Goal::Rewound(id, how) => self.advance_rewind(*id, how)?,
+            Goal::Rewound(id, how) => self.advance_rewind(*id, how, Rewinder::Operator)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
             &Goal::Copied(asked) => return Err(self.why_not_copied(asked)),
@@ -310,7 +311,7 @@ impl Cluster {
 
     fn check_deployed(&self, app: &str) -> Result<(), Refusal> {
         self.check_saved(&Key::App(app.to_owned()))?;
-        self.apps.deployed().get(app).map_or(Ok(()), |it| self.check_loaded(&it.module))
+        self.apps.latest(app).map_or(Ok(()), |it| self.check_loaded(&it.module))
     }
 
     pub(super) fn check_loaded(&self, module: &ModuleHash) -> Result<(), Refusal> {

@@ -72,6 +72,7 @@ mod restoring;
 mod reviews;
 mod rewinding;
 mod rewinds;
+mod rollouts;
 mod saving;
 mod secrets;
 mod sessions;
@@ -132,6 +133,7 @@ use self::pending_release::PendingRelease;
 use self::policies::Policies;
 use self::restatements::Restatements;
 pub use self::restoring::RestoreStep;
+pub use self::rollouts::Steer;
 use self::settings::ClusterSettings;
 pub use self::teams::{Caller, Ring, digest};
 use self::unreadable::UnreadableRecords;
@@ -333,6 +335,7 @@ pub struct Cluster {
     families: families::Families,
     forks: forks::Forks,
     rewinds: rewinds::Rewinds,
+    rolls: rollouts::Rolls,
     door: door::Door,
 
     housekeeping: Housekeeping,
@@ -383,6 +386,7 @@ impl Cluster {
             families: families::Families::default(),
             forks: forks::Forks::default(),
             rewinds: rewinds::Rewinds::default(),
+            rolls: BTreeMap::new(),
             door: door::Door::default(),
             waiters: BTreeMap::new(),
             progressed: false,
@@ -470,6 +474,7 @@ impl Cluster {
             self.restate_some();
             self.tell_carriers();
             self.tick_archiving();
+            self.tick_rollouts();
         }
         self.askers.handle_tick(self.now);
         self.tick_lookups();

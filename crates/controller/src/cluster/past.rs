@@ -87,7 +87,12 @@ impl Cluster {
     pub(super) fn specs_of(&self, program: &Program) -> Vec<Arc<Spec>> {
         let Program { spec, record, former_specs, .. } = program;
         let old_code = record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        let remade = old_code.and_then(|it| self.apps.before_upgrade(spec, it)).map(Arc::new);
+        let hand_overs = record.archive.hand_overs().filter_map(|(uid, code)| Some((uid, code?)));
+        let codes = spec.predecessor.iter().zip(old_code).chain(hand_overs);
+        let remade = codes.filter_map(|(uid, code)| {
+            let successor = Spec { predecessor: Some(uid.clone()), ..Spec::clone(spec) };
+            self.apps.before_upgrade(&successor, code).map(Arc::new)
+        });
         [spec].into_iter().chain(former_specs).cloned().chain(remade).collect()
     }
 

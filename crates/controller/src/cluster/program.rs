@@ -130,6 +130,8 @@ impl Cluster {
         self.review_standbys(id);
         self.record_event(spec.name.clone(), text);
         self.unsaved.urgently(Key::Program(id));
+        self.review_archive_soon(id);
+        self.handle_end_in_roll(id);
     }
 
     pub(super) fn assignment(&self, program: &Program, record: &ProgramRecord) -> Assignment {
@@ -173,6 +175,7 @@ impl Cluster {
             Status::Running(_) => {
                 self.policies.wakes.handle_running(id);
                 self.went_live(owner, id, Activity::Running);
+                self.sort_in_roll(id);
             }
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),

@@ -40,6 +40,8 @@ impl Command {
                 self,
                 Self::Reserve(..)
                     | Self::Deploy(_)
+                    | Self::DeployCanary(..)
+                    | Self::Steer(..)
                     | Self::RemoveApp(_)
                     | Self::SetSecret(..)
                     | Self::RemoveSecret(_)

@@ -10,6 +10,7 @@ use rand::Rng;
 
 use super::fleet::{Fleet, Program};
 use super::policies::recovery;
+use super::rewinding::Rewinder;
 use super::{Cluster, SessionId};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Unavailable};
@@ -99,7 +100,17 @@ impl Program {
     /// Whether only a pause kept the code of this period from failing.
     pub fn was_paused_in(&self, period: &Period) -> bool {
         let old_code = self.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        period.is_old_code && old_code.is_some_and(|it| it.was_paused)
+        let kept = self.record.archive.hand_overs().find(|it| *it.0 == period.spec.uid);
+        period.is_old_code && kept.map_or(old_code, |it| it.1).is_some_and(|it| it.was_paused)
+    }
+
+    /// The `uid` of the code whose hand-over is the moment of its upgrade, if its archive has that.
+    fn hand_over_for(&self, by: Rewinder) -> Option<String> {
+        let found = self.record.archive.hand_overs().find(|(uid, code)| match by {
+            Rewinder::Operator => self.spec.predecessor.as_ref() == Some(uid),
+            Rewinder::Rollback { .. } => by.may_end_on(*code),
+        });
+        found.map(|it| it.0.clone())
     }
 }
 
@@ -110,6 +121,7 @@ impl Cluster {
         of: Incarnation,
         before: Option<Before>,
         purpose: Purpose,
+        by: Rewinder,
     ) -> Result<Question, Refusal> {
         let number = self.leader.rng.random();
         let program = self.surviving(of.program)?;
@@ -123,7 +135,7 @@ impl Cluster {
         };
         let session = self.fleet.executor(executor).and_then(|it| it.presence.session);
         let had_owner = program.record.owner().is_some();
-        let review = Review { purpose, ..self.review(program, history, before) };
+        let review = Review { purpose, ..self.review(program, history, before, by) };
         self.order(executor, Order::Review(number, Box::new(review)));
         Ok(Question { number, of, executor, had_owner, session })
     }
@@ -147,20 +159,44 @@ impl Cluster {
             let durable = found.durable.max(owner.vitals.durable);
             history.close(Position(0)..durable, owner.vitals.watermarks);
         }
-        let mut periods = self.review(program, history, None).periods().into_iter();
+        let mut periods =
+            self.review(program, history, None, Rewinder::Operator).periods().into_iter();
         periods.find(|it| it.has(found) && it.reaches_end == found.reaches_end)
     }
 
-    fn review(&self, program: &Program, history: History, before: Option<Before>) -> Review {
+    fn review(
+        &self,
+        program: &Program,
+        history: History,
+        before: Option<Before>,
+        by: Rewinder,
+    ) -> Review {
+        let handed_over = program.hand_over_for(by).filter(|_| before == Some(Before::Upgrade));
         let old_code = history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        let old_code =
+            old_code.filter(|it| by.may_end_on(Some(it)) || before != Some(Before::Upgrade));
         let old_code = old_code.and_then(|old| self.apps.before_upgrade(&program.spec, old));
         let old_code = old_code.filter(|it| self.may_use_module(&it.module)).map(Arc::new);
+        let old_code = old_code.filter(|it| handed_over.as_ref().is_none_or(|uid| it.uid == *uid));
         let has_failed = program.record.outcome.is_some();
         let has_diverged = matches!(program.record.outcome, Some(Outcome::Diverged(_)));
         let needs_index = has_diverged || program.record.archive.points().next().is_some();
-        let past =
-            (needs_index && matches!(before, Some(Before::Turn(_)))).then(|| self.past_of(program));
+        let is_in_past =
+            needs_index && matches!(before, Some(Before::Turn(_))) || handed_over.is_some();
+        let past = is_in_past.then(|| self.past_of(program));
+        let is_rollback = by != Rewinder::Operator;
         let (spec, purpose) = (program.spec.clone(), Purpose::Rewind);
-        Review { spec, old_code, history, past, before, has_failed, has_diverged, purpose }
+        Review {
+            spec,
+            old_code,
+            history,
+            past,
+            before,
+            handed_over,
+            is_rollback,
+            has_failed,
+            has_diverged,
+            purpose,
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use driftwood_protocol::control::Outcome;
 use driftwood_protocol::fork::{Parent, Rescue};
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::refuge::Refuge;
+use driftwood_protocol::refuge::{OldCode, Refuge};
 use driftwood_protocol::rewind::{Found, Period};
 use driftwood_protocol::{History, Lineage, ProgramId, Spec};
 
@@ -18,6 +18,23 @@ use super::rewinds::Step;
 use crate::records::{Key, LastRewind, ProgramRecord};
 use crate::view::RefusalKind::Pending;
 use crate::view::{Ending, Refusal, Rewind, Rewound};
+
+/// Who has asked for a rewind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rewinder {
+    Operator,
+    /// A rollback to this revision.
+    Rollback {
+        to: u64,
+    },
+}
+
+impl Rewinder {
+    /// Code of which no revision is kept is older than any that is.
+    pub fn may_end_on(self, code: Option<&OldCode>) -> bool {
+        !matches!((self, code), (Self::Rollback { to }, Some(code)) if code.revision > to)
+    }
+}
 
 impl Cluster {
     pub(super) fn rewind(&mut self, name: &str, mut how: Rewind) -> Result<Goal, Refusal> {
@@ -35,7 +52,12 @@ impl Cluster {
     }
 
     /// Call it until it says anything but `Pending`. The rewind is called off if that stops for a few seconds.
-    pub(super) fn advance_rewind(&mut self, id: ProgramId, how: &Rewind) -> Result<(), Refusal> {
+    pub(super) fn advance_rewind(
+        &mut self,
+        id: ProgramId,
+        how: &Rewind,
+        by: Rewinder,
+    ) -> Result<(), Refusal> {
         let request = how.request.as_deref().unwrap_or_default();
         self.surviving(id)?;
         let program = self.fleet.program(id).expect("it survives");
@@ -48,7 +70,7 @@ impl Cluster {
         let why = match self.rewinds.poll(program, request, &self.fleet, self.now)? {
             Step::Wait(why) => why,
             Step::Review(purpose) => {
-                let asked = self.ask_for_review(program.incarnation(), how.before, purpose);
+                let asked = self.ask_for_review(program.incarnation(), how.before, purpose, by);
                 self.rewinds.handle_asked(id, asked.map_err(|it| Pending.because(it.error))?);
                 "its past is being replayed"
             }
@@ -59,7 +81,7 @@ impl Cluster {
             }
             Step::Commit(found) => {
                 self.rewinds.end(id);
-                self.commit_rewind(id, how, &found)?;
+                self.commit_rewind(id, how, &found, by)?;
                 "the metadata store has not confirmed it"
             }
         };
@@ -81,14 +103,25 @@ impl Cluster {
     }
 
     /// The program has no owner, and has done nothing since `found` was.
-    fn commit_rewind(&mut self, id: ProgramId, how: &Rewind, found: &Found) -> Result<(), Refusal> {
+    fn commit_rewind(
+        &mut self,
+        id: ProgramId,
+        how: &Rewind,
+        found: &Found,
+        by: Rewinder,
+    ) -> Result<(), Refusal> {
         let program = self.surviving(id)?;
         let period = self.period_of(program, found);
         let period = period.ok_or_else(|| Pending.because("its history has changed meanwhile"))?;
         if program.record.outcome.is_some() {
             self.check_quota(&program.spec.app, 1, program.spec.memory_bytes)?;
         }
+        // The code that has failed is about to be replaced, and must not fail again before that.
+        let hands_over = by != Rewinder::Operator && how.before.is_none() && !period.is_old_code;
+        let has_left_calls = !found.effects.is_empty() || found.unlisted_effects > 0;
+        let resumes = hands_over && !has_left_calls && !program.record.hold.is_held();
         let is_paused = how.paused
+            || hands_over && found.may_recur
             || found.has_timers_turn
             || program.record.hold == Hold::Paused
             || program.was_paused_in(&period);
@@ -98,9 +131,10 @@ impl Cluster {
         let name = program.spec.name.clone();
         let spec = period.spec.for_program(id, self.leader.random_uid(), name.clone());
 
-        let (kept, fork) = self.keep_what_is_left(id, &period, found)?;
+        let (kept, fork) = self.keep_what_is_left(id, &period, found, by)?;
         let (request, clock) = (how.request.clone().unwrap_or_default(), self.sleep_clock());
-        let rewound = LastRewind { request, fork, turns: found.turns, at_ms: self.now_ms() };
+        let rewound =
+            LastRewind { request, fork, turns: found.turns, at_ms: self.now_ms(), resumes };
         self.close_history(id, found.turns.map(|it| it.first));
         self.abandon_replica(id);
         self.sleeper_copies.handle_wake(id);
@@ -116,6 +150,10 @@ impl Cluster {
             }
         });
         self.forks.add(id, &self.fleet.program(id).expect("it survives").record);
+        match by {
+            Rewinder::Operator => self.excuse_from_rollout(id),
+            Rewinder::Rollback { .. } => self.count_rewind(&spec, found.turns),
+        }
         self.replace_spec(id, Arc::new(spec));
         self.rewinds.handle_decided(id, kept);
         let left = found.turns.map(|it| format!(", and left {it} behind")).unwrap_or_default();
@@ -131,6 +169,7 @@ impl Cluster {
         id: ProgramId,
         period: &Period,
         found: &Found,
+        by: Rewinder,
     ) -> Result<(ProgramId, String), Refusal> {
         let uid = self.leader.random_uid();
         let Program { spec, record: old, .. } = self.surviving(id)?;
@@ -150,6 +189,8 @@ impl Cluster {
             _ if found.is_unfinished => {
                 Err("a rewind has stopped it in the middle of a turn".into())
             }
+            // Or the app would need twice its room.
+            _ if by != Rewinder::Operator => Err("a rollback has left it stopped".into()),
             (_, home) => {
                 home.map_err(|why| format!("a rewind has left it stopped, since {}", why.error))
             }

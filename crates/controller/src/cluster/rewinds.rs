@@ -106,6 +106,12 @@ impl Rewinds {
         self.pending.remove(&id);
     }
 
+    pub fn end_if(&mut self, id: ProgramId, is_its_request: fn(&str) -> bool) {
+        if self.pending.get(&id).is_some_and(|it| is_its_request(&it.request)) {
+            self.end(id);
+        }
+    }
+
     pub fn is_pending(&self, id: ProgramId, request: &str) -> bool {
         self.pending.get(&id).is_some_and(|it| it.request == request)
     }

@@ -48,7 +48,7 @@ impl ClusterSecrets {
         // Apps may have been deployed before the secret was set.
         let mut naming = self.0.named_by.get(&name).into_iter().flatten();
         let bound = naming.find_map(|app| {
-            let named = apps.deployed().get(app)?.manifest.secrets();
+            let named = apps.latest(app).ok()?.manifest.secrets();
             bind(&binding, app, named.get(name.as_str())?).ok()
         });
         let mut secrets = self.0.clone();

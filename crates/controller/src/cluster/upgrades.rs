@@ -1,4 +1,4 @@
-//! Decides how to bring a program up to its app's latest deployment.
+//! Decides how to give a program the spec that a command or a rollout wants for it.
 //!
 //! ```text
 //!   new limits or rules:  Release ─▶ Released ─┐
@@ -17,9 +17,10 @@ use driftwood_protocol::plan::Plan;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Checkpoint, History, Position, Span, Spec};
 
-use super::apps::Apps;
+use super::apps::{Apps, respecify};
 use super::audit::Audit;
 use super::fleet::Program;
+use crate::records::App;
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NoHandler, Pending};
 
@@ -34,13 +35,38 @@ const REFUSAL_WAITS_FOR: Duration = Duration::from_secs(3);
 /// How far one program's upgrade has got. Only this module can tell or change that.
 pub struct Upgrade(State);
 
+/// What a program is to become.
+pub struct Wanted {
+    pub spec: Spec,
+    /// What is carried over, if the old code has no handlers.
+    pub plan: Option<Plan>,
+    /// How long to wait for it to be between turns.
+    pub wait_ms: u64,
+    pub drop_files: bool,
+    /// Whether a rollout wants that, and not a command that names the program.
+    pub is_rollouts: bool,
+}
+
 enum State {
     /// The present incarnation has been told to make way for this spec, after so many earlier tries.
-    Ordered { spec: Arc<Spec>, wait_ms: u64, drop_files: bool, plan: Option<Plan>, tries: u32 },
+    Ordered {
+        spec: Arc<Spec>,
+        wait_ms: u64,
+        drop_files: bool,
+        plan: Option<Plan>,
+        tries: u32,
+        is_rollouts: bool,
+    },
     /// So many tries in a row have been interrupted, the last at this time.
     Interrupted { at: Duration, tries: u32 },
-    /// The last one was called off, at that time. That is the answer to commands that were given up to `until`.
-    Refused { at: Duration, until: Duration, refusal: Refusal },
+    /// The last one was called off, at that time. That is the answer to whoever ordered it, and began up to `until`.
+    Refused {
+        at: Duration,
+        until: Duration,
+        refusal: Refusal,
+        busy: Option<String>,
+        was_rollouts: bool,
+    },
 }
 
 /// What an upgrade needs next.
@@ -52,7 +78,7 @@ pub enum Step {
     /// It has that spec and no executor, so only its record has to be saved.
     AwaitCommit,
     Refused(Refusal),
-    Change(Box<Spec>, Way),
+    Change(Way),
 }
 
 /// How a program comes by a new spec.
@@ -68,11 +94,20 @@ pub enum Way {
 }
 
 impl Program {
-    /// For a command that was given at `since`. Asking again each time lets it outlast failovers and moves.
+    /// What it would be with this revision, or with only its limits and rules.
+    pub fn spec_for(&self, app: &App, keep_code: bool) -> Result<Spec, Refusal> {
+        let spec = respecify(app, &self.spec)?;
+        if !keep_code {
+            return Ok(spec);
+        }
+        let Spec { module, edits, args, env, .. } = Spec::clone(&self.spec);
+        Ok(Spec { module, edits, args, env, ..spec })
+    }
+
+    /// For a try that began at `since`. Asking again each time lets it outlast failovers and moves.
     pub fn next_upgrade_step(
         &self,
-        apps: &Apps,
-        keep_code: bool,
+        Wanted { spec, is_rollouts, .. }: &Wanted,
         since: Duration,
         now: Duration,
     ) -> Result<Step, Refusal> {
@@ -81,26 +116,24 @@ impl Program {
         if !self.needs_module() || self.record.stopping || self.removed {
             return Err(cannot("it has ended"));
         }
-        let (mut spec, has_failed) = (apps.respecify(&self.spec)?, self.record.outcome.is_some());
-        if keep_code {
-            let Spec { module, edits, args, env, .. } = Spec::clone(&self.spec);
-            spec = Spec { module, edits, args, env, ..spec };
-        }
-        let is_in_place = spec.has_code_of(&self.spec);
+        let (is_in_place, has_failed) =
+            (spec.has_code_of(&self.spec), self.record.outcome.is_some());
         match self.upgrade.as_deref().map(|it| &it.0) {
             // New limits and rules do not wait behind new code, which nobody may want any more.
             Some(State::Ordered { spec, .. }) if !is_in_place || spec.uid == self.spec.uid => {
                 return Err(Pending.because(format!("`{name}` is being upgraded")));
             }
             _ if is_in_place => {}
-            Some(State::Refused { until, refusal, .. }) if *until >= since => {
+            Some(State::Refused { until, refusal, was_rollouts, .. })
+                if *until >= since && was_rollouts == is_rollouts =>
+            {
                 return Ok(Step::Refused(refusal.clone()));
             }
             Some(State::Interrupted { at, .. }) if now < *at + PAUSE => return Ok(Step::Wait),
             _ => {}
         }
         let is_at_rest = has_failed || self.long_sleep().is_some();
-        if spec == *self.spec {
+        if *spec == *self.spec {
             return Ok(match is_at_rest {
                 true => Step::AwaitCommit,
                 false if self.is_live() => Step::Done,
@@ -124,21 +157,25 @@ impl Program {
             }
             None => Way::Wake,
         };
-        Ok(Step::Change(Box::new(spec), way))
+        Ok(Step::Change(way))
     }
 
     pub fn begin_upgrade(
         &mut self,
-        spec: Spec,
-        wait_ms: u64,
-        drop_files: bool,
-        plan: Option<Plan>,
+        Wanted { spec, plan, wait_ms, drop_files, is_rollouts }: Wanted,
     ) {
         let tries = match self.upgrade.as_deref() {
             Some(Upgrade(State::Interrupted { tries, .. })) => *tries,
             _ => 0,
         };
-        self.set_upgrade(State::Ordered { spec: Arc::new(spec), wait_ms, drop_files, plan, tries });
+        self.set_upgrade(State::Ordered {
+            spec: Arc::new(spec),
+            wait_ms,
+            drop_files,
+            plan,
+            tries,
+            is_rollouts,
+        });
     }
 
     /// A command has had the refusal, so a later one is a new try.
@@ -148,10 +185,27 @@ impl Program {
         }
     }
 
-    /// Whether an upgrade that was ordered now would lead to `ordered`.
+    /// Why its last upgrade was called off, if it only has to wait for a better moment.
+    pub fn why_busy(&self) -> Option<&str> {
+        let State::Refused { busy, .. } = &self.upgrade.as_deref()?.0 else { return None };
+        busy.as_deref()
+    }
+
+    pub fn has_refused_upgrade(&self) -> bool {
+        matches!(self.upgrade.as_deref(), Some(Upgrade(State::Refused { busy: None, .. })))
+    }
+
+    pub fn has_rollouts_order(&self) -> bool {
+        matches!(self.upgrade.as_deref(), Some(Upgrade(State::Ordered { is_rollouts: true, .. })))
+    }
+
+    /// Whether an upgrade that was ordered now would lead to `ordered`. A rollout withdraws its orders by itself.
     pub fn is_still_due(&self, ordered: &Spec, apps: &Apps) -> bool {
         let (uid, predecessor) = (ordered.uid.clone(), ordered.predecessor.clone());
-        apps.respecify(&self.spec).is_ok_and(|due| Spec { uid, predecessor, ..due } == *ordered)
+        self.has_rollouts_order()
+            || apps
+                .respecify(&self.spec)
+                .is_ok_and(|due| Spec { uid, predecessor, ..due } == *ordered)
     }
 
     fn set_upgrade(&mut self, state: State) {
@@ -206,13 +260,21 @@ impl Program {
     }
 
     /// The upgrade to `uid` has not happened. Returns whether any was under way.
-    pub fn handle_not_upgraded(&mut self, uid: &str, why: &NotUpgraded, now: Duration) -> bool {
+    pub fn handle_not_upgraded(
+        &mut self,
+        uid: &str,
+        why: &NotUpgraded,
+        is_lost: bool,
+        now: Duration,
+    ) -> bool {
         if self.upgrade_order().is_none() {
             return false;
         }
         // Our order was ignored if an earlier leader's was under way, and is then given again.
-        let tries = match self.upgrade.take().map(|it| it.0) {
-            Some(State::Ordered { spec, tries, .. }) if spec.uid == uid => tries + 1,
+        let (tries, was_rollouts) = match self.upgrade.take().map(|it| it.0) {
+            Some(State::Ordered { spec, tries, is_rollouts, .. }) if spec.uid == uid => {
+                (tries + 1, is_rollouts)
+            }
             _ => return true,
         };
         let error = format!("`{}` was not upgraded: {why}", self.spec.name);
@@ -231,7 +293,14 @@ impl Program {
             NotUpgraded::Busy(_) => Conflict.because(error).help("try again, or raise --wait"),
             NotUpgraded::Refused(_) => Conflict.because(error),
         };
-        self.set_upgrade(State::Refused { at: now, until: now + REFUSAL_WAITS_FOR, refusal });
+        // An outage of the store says nothing of the new code. The loss of the old code's incarnation may.
+        let busy = match why {
+            NotUpgraded::Busy(why) | NotUpgraded::Interrupted(why) if !is_lost => Some(why.clone()),
+            _ => None,
+        };
+        // A rollout always hears of it, since it asks in each tick.
+        let until = if was_rollouts { now } else { now + REFUSAL_WAITS_FOR };
+        self.set_upgrade(State::Refused { at: now, until, refusal, busy, was_rollouts });
         true
     }
 }

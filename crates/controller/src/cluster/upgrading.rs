@@ -11,8 +11,8 @@ use driftwood_protocol::{Boot, Position, ProgramId, Spec};
 
 use super::Cluster;
 use super::fleet::Program;
-use super::upgrades::{Step, Way};
-use crate::records::Key;
+use super::upgrades::{Step, Wanted, Way};
+use crate::records::{Key, ProgramRecord};
 use crate::view::RefusalKind::Pending;
 use crate::view::{Ending, Refusal, Upgrade};
 
@@ -25,23 +25,47 @@ impl Cluster {
         &Upgrade { wait_ms, keep_code, drop_files }: &Upgrade,
         since: Duration,
     ) -> Result<(), Refusal> {
-        let (program, wait_ms) = (self.surviving(id)?, wait_ms.unwrap_or(WAIT_MS_DEFAULT));
-        let (mut spec, way) =
-            match program.next_upgrade_step(&self.apps, keep_code, since, self.now)? {
-                Step::Wait => return Err(Pending.because(self.describe(program))),
-                Step::Done => return Ok(()),
-                Step::Refused(refusal) => {
-                    self.fleet.change(id, Program::handle_refusal_told);
-                    return Err(refusal);
-                }
-                Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
-                Step::Change(spec, way) => (*spec, way),
-            };
+        let program = self.surviving(id)?;
+        let app = self.apps.latest(&program.spec.app)?;
+        let wanted = Wanted {
+            spec: program.spec_for(app, keep_code)?,
+            plan: app.manifest.upgrade.clone(),
+            wait_ms: wait_ms.unwrap_or(WAIT_MS_DEFAULT),
+            drop_files,
+            is_rollouts: false,
+        };
+        // A rollout of an earlier revision would undo it.
+        let revisions = self.apps.revisions(&program.spec.app)?;
+        if revisions.rollout().is_some_and(|it| it.revision != revisions.current().number) {
+            self.excuse_from_rollout(id);
+        }
+        self.advance_to(id, wanted, since)
+    }
+
+    /// Call it until it says anything but `Pending`.
+    pub(super) fn advance_to(
+        &mut self,
+        id: ProgramId,
+        mut wanted: Wanted,
+        since: Duration,
+    ) -> Result<(), Refusal> {
+        let program = self.surviving(id)?;
+        let way = match program.next_upgrade_step(&wanted, since, self.now)? {
+            Step::Wait => return Err(Pending.because(self.describe(program))),
+            Step::Done => return Ok(()),
+            Step::Refused(refusal) => {
+                self.fleet.change(id, Program::handle_refusal_told);
+                return Err(refusal);
+            }
+            Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
+            Step::Change(way) => way,
+        };
+        let spec = &mut wanted.spec;
         let more_bytes = spec.memory_bytes.saturating_sub(program.memory_limit_bytes());
         self.check_quota(&spec.app, 0, more_bytes)?;
         match way {
             Way::Adopt => {
-                self.adopt_spec(id, Arc::new(spec));
+                self.adopt_spec(id, Arc::new(wanted.spec));
                 return self.check_saved(&Key::Program(id));
             }
             Way::Wake => {
@@ -54,8 +78,7 @@ impl Cluster {
                 if let (Some(_), Some(owner)) = (program.upgrade_order(), program.record.owner()) {
                     self.order(owner, Order::Abandon(id));
                 }
-                self.fleet
-                    .change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files, None));
+                self.fleet.change(id, |program| program.begin_upgrade(wanted));
                 self.order_release(id, Ending::Upgraded);
             }
             Way::HandOver(owner) => {
@@ -63,13 +86,21 @@ impl Cluster {
                 self.handing_over.insert(id);
                 // Effect keys are made from it, and the new code counts its own from one.
                 spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
-                let plan = self.apps.revisions(&spec.app)?.current().app.manifest.upgrade.clone();
-                self.fleet.change(id, |it| it.begin_upgrade(spec, wait_ms, drop_files, plan));
+                self.fleet.change(id, |program| program.begin_upgrade(wanted));
                 let order = self.fleet.program(id).and_then(Program::upgrade_order);
                 order.into_iter().for_each(|order| self.order(owner, order));
             }
         }
         Err(Pending.because("the upgrade has begun"))
+    }
+
+    /// If the old code has handed over already, it goes on from its journal.
+    pub(super) fn withdraw_rollouts_order(&mut self, id: ProgramId) {
+        let ordered = self.fleet.program(id).filter(|it| it.has_rollouts_order());
+        if let Some(owner) = ordered.and_then(|it| it.record.owner()) {
+            self.fleet.change(id, |program| program.upgrade = None);
+            self.order(owner, Order::Abandon(id));
+        }
     }
 
     /// Once the old code has handed over, neither code runs until a commit has landed.
@@ -97,7 +128,7 @@ impl Cluster {
             }
             Some(spec) => {
                 let why = NotUpgraded::Interrupted("its executor lost it or gave it up".into());
-                self.fleet.change(id, |it| it.handle_not_upgraded(&spec.uid, &why, self.now));
+                self.fleet.change(id, |it| it.handle_not_upgraded(&spec.uid, &why, true, self.now));
                 self.order(owner, Order::Abandon(id));
             }
             None => {}
@@ -129,13 +160,16 @@ impl Cluster {
             return self.reassign(id, None);
         };
         self.close_history(id, None);
+        let Some(Program { spec: old, record, .. }) = self.fleet.program(id) else { return };
+        let old_code = self.apps.old_code(old, record.hold == Hold::Paused);
+        self.keep_way_back(id, old_code.clone());
         self.fleet.change(id, |program| {
-            let lineage = std::mem::replace(&mut program.record.history, history).latest;
-            let was_paused = program.record.hold == Hold::Paused;
-            if was_paused {
-                program.record.hold = Hold::Held;
+            let ProgramRecord { hold, rewound, .. } = &mut program.record;
+            if *hold == Hold::Paused {
+                let resumes = rewound.as_mut().is_some_and(|it| std::mem::take(&mut it.resumes));
+                *hold = if resumes { Hold::default() } else { Hold::Held };
             }
-            let old_code = self.apps.old_code(&program.spec, was_paused);
+            let lineage = std::mem::replace(&mut program.record.history, history).latest;
             program.record.history.refuge =
                 old_code.is_some().then(|| Box::new(Refuge { lineage, old_code, age: 0 }));
         });
@@ -158,11 +192,16 @@ impl Cluster {
         why: &NotUpgraded,
     ) {
         let id = incarnation.program;
-        if self.fleet.change(id, |it| it.handle_not_upgraded(uid, why, self.now)) == Some(true) {
+        if self.fleet.change(id, |it| it.handle_not_upgraded(uid, why, false, self.now))
+            == Some(true)
+        {
             self.order(owner, Order::Abandon(id));
-            let why = why.to_string();
-            let text = format!("was not upgraded: {}", why.lines().next().unwrap_or_default());
-            self.record_event_of(id, text);
+            // A rollout asks a busy program again and again.
+            if !matches!(why, NotUpgraded::Busy(_)) {
+                let why = why.to_string();
+                let text = format!("was not upgraded: {}", why.lines().next().unwrap_or_default());
+                self.record_event_of(id, text);
+            }
             self.progressed = true;
         }
     }

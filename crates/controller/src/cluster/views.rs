@@ -229,11 +229,13 @@ impl Cluster {
     }
 
     pub fn apps(&self) -> Vec<AppView> {
-        let apps = self.apps.deployed().iter();
-        apps.map(|(name, app)| AppView {
+        let apps = self.apps.all_revisions().map(|(name, it)| (name, it.current()));
+        apps.map(|(name, current)| AppView {
             name: name.clone(),
-            module: app.module.clone(),
-            revision: self.apps.revisions(name).map_or(0, |it| it.current().number),
+            module: current.app.module.clone(),
+            revisions: self.revision_counts(name),
+            rollout: self.rollout(name).ok(),
+            revision: current.number,
             programs: self.fleet.states_of(name),
             usage: self.fleet.usage_of_app(name),
         })

@@ -28,13 +28,23 @@ pub struct App {
 impl App {
     /// Whether an upgrade to this would leave `spec` as it is. It runs for each line of `ps`, and so copies nothing.
     pub(crate) fn specifies(&self, spec: &Spec) -> bool {
+        self.has_code_of(spec) && self.has_limits_of(spec)
+    }
+
+    /// As [`Spec::has_code_of`].
+    pub(crate) fn has_code_of(&self, spec: &Spec) -> bool {
         let ours = &self.manifest;
         let is_the_apps = |(name, _): &(&String, &String)| !spec.own_env.contains(*name);
         self.module == spec.module
             && spec.edits.is_empty()
             && ours.args == spec.args
             && ours.env.iter().filter(is_the_apps).eq(spec.env.iter().filter(is_the_apps))
-            && (ours.memory_bytes, ours.file_limits) == (spec.memory_bytes, spec.file_limits)
+    }
+
+    /// The same for all else.
+    pub(crate) fn has_limits_of(&self, spec: &Spec) -> bool {
+        let ours = &self.manifest;
+        (ours.memory_bytes, ours.file_limits) == (spec.memory_bytes, spec.file_limits)
             && (ours.journal, ours.max_delay_ms) == (spec.journal, spec.max_delay_ms)
             && ours.ingress.resume_ms == spec.resume_ms
             && (&ours.egress, ours.history) == (&spec.egress, spec.history)

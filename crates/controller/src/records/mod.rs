@@ -34,6 +34,7 @@ mod long_sleep;
 mod receipt;
 mod reservation;
 mod revisions;
+mod rollout;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,7 +60,8 @@ pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::{LongSleep, SleepClock};
 pub use self::receipt::Receipt;
 pub use self::reservation::{NameDigest, Reservation};
-pub use self::revisions::Revisions;
+pub use self::revisions::{Revision, Revisions};
+pub use self::rollout::Rollout;
 #[cfg(test)]
 pub use self::value::at_level;
 pub use self::value::{
@@ -377,6 +379,9 @@ pub struct ProgramRecord {
     /// It is the fork that keeps what a rewind has left behind, so a failure that it began with is no problem.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_left_behind: bool,
+    /// The id of the [`Rollout`] that leaves it alone, since an operator has changed it by hand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excused_from: Option<u64>,
 }
 
 /// What a repeat of a program's last rewind is answered with.
@@ -388,6 +393,9 @@ pub struct LastRewind {
     pub fork: String,
     pub turns: Option<driftwood_protocol::rewind::Turns>,
     pub at_ms: u64,
+    /// Whether it is paused only until a rollback has replaced its code, and need not be held after that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resumes: bool,
 }
 
 impl ProgramRecord {

@@ -1,10 +1,10 @@
-//! An app's last few deployments, and which of them new programs get.
+//! An app's last few deployments, which of them new programs get, and which its programs are being given.
 
-use driftwood_protocol::{ModuleHash, Spec};
+use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 use serde::{Deserialize, Serialize};
 
 use super::compression::compress;
-use super::{App, to_json};
+use super::{App, Rollout, to_json};
 
 const REVISIONS_MAX: usize = 10;
 /// Compressed, as it is stored. That is within one commit, and more than ten manifests can hold.
@@ -18,6 +18,9 @@ pub struct Revisions {
     /// Where a rollback goes: the revision that the last deploy replaced, or that the last rollback went to.
     /// So a rollback that is repeated goes no further.
     back_to: Option<u64>,
+    /// From level 4 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rollout: Option<Rollout>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,11 +35,64 @@ pub struct Revision {
 impl Revisions {
     pub fn first(app: App, deployed_at_ms: Option<u64>) -> Self {
         let current = Revision { number: 1, deployed_at_ms, app };
-        Self { current, others: Vec::new(), back_to: None }
+        Self { current, others: Vec::new(), back_to: None, rollout: None }
     }
 
     pub fn current(&self) -> &Revision {
         &self.current
+    }
+
+    /// Where a rollback goes, if that is kept.
+    pub fn before(&self) -> Option<&Revision> {
+        self.get(self.back_to?)
+    }
+
+    /// What the app as a whole goes by. That is not yet the current one, while that is a canary.
+    pub fn standard(&self) -> &Revision {
+        self.canary().and(self.before()).unwrap_or(&self.current)
+    }
+
+    /// The modules that new programs may get.
+    pub fn modules_in_use(&self) -> impl Iterator<Item = &ModuleHash> {
+        let spared = self.canary().and(self.before());
+        std::iter::once(&self.current).chain(spared).map(|it| &it.app.module)
+    }
+
+    pub fn for_new_program(&self, id: ProgramId) -> &Revision {
+        match self.canary() {
+            Some(canary) if canary.spares(id) || canary.stopped.is_some() => self.standard(),
+            _ => &self.current,
+        }
+    }
+
+    pub fn rollout(&self) -> Option<&Rollout> {
+        self.rollout.as_ref()
+    }
+
+    pub fn rollout_mut(&mut self) -> Option<&mut Rollout> {
+        self.rollout.as_mut()
+    }
+
+    /// It is always of the current revision.
+    pub fn canary(&self) -> Option<&Rollout> {
+        self.rollout().filter(|it| it.is_canary())
+    }
+
+    pub fn set_rollout(&mut self, rollout: Rollout) {
+        self.rollout = Some(rollout);
+    }
+
+    /// The programs that have its revision keep that.
+    pub fn end_canary(&mut self) {
+        self.rollout.take_if(|it| it.is_canary());
+    }
+
+    /// Makes [`Self::before`] current.
+    pub fn go_back(&mut self) {
+        if let Some(index) = self.others.iter().position(|it| Some(it.number) == self.back_to) {
+            let before = self.others.remove(index);
+            self.make_current(before);
+        }
     }
 
     /// The current one, and then the others, newest first.
@@ -57,14 +113,22 @@ impl Revisions {
         self.iter().find(|it| it.app.specifies(spec))
     }
 
+    /// The same, or else the first that has its code.
+    pub fn with_code_of(&self, spec: &Spec) -> Option<&Revision> {
+        self.of(spec).or_else(|| self.iter().find(|it| it.app.has_code_of(spec)))
+    }
+
+    /// It replaces a canary, and not the revision that the canary was tried against.
     pub fn deploy(&mut self, app: App, at_ms: u64) {
         let number = self.iter().map(|it| it.number).fold(0, u64::max) + 1;
-        self.back_to = Some(self.current.number);
+        self.back_to = Some(self.standard().number);
+        self.end_canary();
         self.make_current(Revision { number, deployed_at_ms: Some(at_ms), app });
         while (self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX)
             && !self.others.is_empty()
         {
-            let oldest = self.others.iter().position(|it| Some(it.number) != self.back_to);
+            let needed = [self.back_to, self.rollout().map(|it| it.revision)];
+            let oldest = self.others.iter().position(|it| !needed.contains(&Some(it.number)));
             self.others.remove(oldest.unwrap_or(0));
         }
     }

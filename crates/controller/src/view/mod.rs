@@ -9,6 +9,7 @@ mod problems;
 mod programs;
 mod refusal;
 mod requests;
+mod rollouts;
 mod teams;
 mod turns;
 
@@ -32,6 +33,10 @@ pub use self::programs::{
 pub use self::refusal::{Refusal, RefusalKind};
 pub use self::requests::{
     Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Rewind, Start, Upgrade,
+};
+pub use self::rollouts::{
+    Failures, Hitch, Promote, RevisionCount, Rollback, RolloutKind, RolloutView, Share, Stop,
+    Straggler, UpgradeApp,
 };
 pub use self::teams::{
     AuditEntry, Grant, IssuedToken, Quota, QuotaChange, Token, TokenRequest, TokenRole,
@@ -154,13 +159,19 @@ impl FormatView {
 pub struct AppView {
     /// Its name.
     pub name: String,
-    /// The code that new programs get.
+    /// The code of its current revision.
     pub module: ModuleHash,
     /// The number of its current revision.
     #[serde(default)]
     pub revision: u64,
     /// How many of its programs are in each state.
     pub programs: BTreeMap<ProgramState, usize>,
+    /// How many have each revision, newest first.
+    #[serde(default)]
+    pub revisions: Vec<RevisionCount>,
+    /// The revision that they have last been told to run, if any.
+    #[serde(default)]
+    pub rollout: Option<RolloutView>,
     /// What they take together.
     pub usage: Usage,
 }

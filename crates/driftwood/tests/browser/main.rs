@@ -98,6 +98,18 @@ fn the_dashboard_shows_each_turn_with_its_calls_and_keeps_text_as_text() -> Resu
     browse("turns_page.mjs", &Cluster::builder(DRIFTWOOD).up()?).map(drop)
 }
 
+#[test]
+fn the_dashboard_counts_programs_by_revision_and_rolls_an_app_back() -> Result<()> {
+    let cluster = start_probe(Cluster::builder(DRIFTWOOD), "p")?;
+    let module = guest::build_wasm("crates/lab/probe")?;
+    // It fails as soon as its first call has been refused.
+    cluster.deploy(&format!(
+        "name = 'probe'\nmodule = {module:?}\nenv.FAIL_AFTER = 'http://closed.invalid/'"
+    ))?;
+    cluster.command().args(["upgrade", "p"]).output()?;
+    browse("releases.mjs", &cluster).map(drop)
+}
+
 fn chat_with_the_template(language: &str) -> Result<()> {
     browse_with("template_page.mjs", &Cluster::builder(DRIFTWOOD).up()?, language).map(drop)
 }

@@ -15,7 +15,7 @@ use crate::status::assert_green;
 
 const CONTROLLER: &str = "controller-0";
 
-fn cluster(manifest: &str) -> Result<Cluster> {
+pub fn cluster(manifest: &str) -> Result<Cluster> {
     let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).executors(2);
     let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "300");
     let cluster = cluster.set("DRIFTWOOD_STORE_ONLY_AFTER_MS", "300").up()?;
@@ -27,7 +27,7 @@ fn json<T: DeserializeOwned>(cluster: &Cluster, command: &[&str]) -> Result<T> {
     Ok(serde_json::from_str(&cluster.cli(&[command, &["--json"]].concat())?)?)
 }
 
-fn await_long_sleep(cluster: &Cluster, name: &str) -> Result<Program> {
+pub fn await_long_sleep(cluster: &Cluster, name: &str) -> Result<Program> {
     wait::for_value(&format!("{name} to be put away"), wait::TIMEOUT, || {
         let program = cluster.program(name)?;
         Ok((program.state == "sleeping" && program.executor.is_none()).then_some(program))

@@ -25,6 +25,7 @@ mod readers;
 mod resuming;
 mod rewinds;
 mod rig;
+mod rollbacks;
 mod status;
 mod teams;
 mod traces;

@@ -197,10 +197,11 @@ fn a_roll_stops_at_bad_code_goes_on_when_run_again_and_lists_programs_with_no_ha
         User::connect(&cluster.start("probe", "f", &[("STATE", "unaware".into())])?, "anchor-0")?;
     users.iter_mut().try_for_each(|user| user.ask("count").map(drop))?;
 
+    // That changes nothing for `f`, which has a variable of its own.
     deploy(&cluster, "env.STATE = 'refuses'")?;
     assert!(
         refusal(&cluster, &["upgrade", "--app", "probe", "--at-once", "1"])
-            .contains("3 programs not tried")
+            .contains("2 programs not tried")
     );
 
     // Another module this time, as its files are part of it.
@@ -232,7 +233,8 @@ fn a_roll_reports_a_program_that_fails_after_its_new_code_has_taken_over() -> Re
     last.ask("busy yes")?;
     deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
     let mut roll = cluster.command();
-    let roll = roll.args(["upgrade", "--app", "probe"]).stdout(Stdio::piped()).spawn()?;
+    let roll =
+        roll.args(["upgrade", "--app", "probe", "--wait", "240"]).stdout(Stdio::piped()).spawn()?;
     answer(request(&listener)?.0)?;
     await_state(&cluster, "a", "failed")?;
     last.ask("busy no")?;

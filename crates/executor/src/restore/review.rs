@@ -10,7 +10,7 @@ use driftwood_protocol::rewind::{
 };
 use driftwood_protocol::trace::{Call, Selection, Unread};
 use driftwood_protocol::turn::{Cause, TurnNumber};
-use driftwood_protocol::{Position, Watermarks};
+use driftwood_protocol::{Position, Spec, Watermarks};
 use driftwood_runtime::skim;
 use driftwood_worker::{Command, Event};
 
@@ -73,6 +73,11 @@ impl Restorer {
         {
             return Ok(Box::new(Found { durable, ..found }));
         }
+        if let Some((uid, past)) = review.handed_over.as_ref().zip(review.past.as_ref())
+            && let Some(found) = self.find_hand_over(past, &review.spec, uid, &end).await?
+        {
+            return Ok(Box::new(Found { durable, ..found }));
+        }
         let why = match aim {
             Aim::Turn(number) => format!("the moment before turn {number} is not kept"),
             Aim::Upgrade => "what it was before an upgrade is not kept".into(),
@@ -81,6 +86,27 @@ impl Restorer {
         let mut choices = choices(&end, &periods);
         choices.retain(|(number, _)| Some(*number) != sought);
         Err(NotFound::Refused { why, choices })
+    }
+
+    /// The moment is the end of that code's records. The archive knows their count once it has copied them.
+    async fn find_hand_over(
+        &self,
+        past: &Past,
+        present: &Spec,
+        uid: &str,
+        end: &Sighting,
+    ) -> Result<Option<Found>, NotFound> {
+        let Some(last) = past.points.iter().rfind(|it| it.uid == uid) else { return Ok(None) };
+        let then = self.spec_of(past, uid).await.map_err(unread)?;
+        let Some(period) = Period::archived(past, present, &then, last.end.unwrap_or(u64::MAX))
+        else {
+            return Ok(None);
+        };
+        let seen = self.sight(&period, Some(TurnNumber(0))).await?;
+        let (uid, chunks) = (uid.to_owned(), seen.chunks);
+        let found = conclude(Aim::Upgrade, (false, false), seen, end);
+        let found = Found { uid, chunks, archived: Some(period.spec), ..found };
+        Ok(last.end.is_none_or(|it| it == chunks).then_some(found))
     }
 
     /// Its index says where the moment is and what came after. The replay only proves that it can be reached.
@@ -105,10 +131,7 @@ impl Restorer {
             return Err(NotFound::Refused { why, choices: Vec::new() });
         }
         let Some(place) = entry.before() else { return Ok(None) };
-        let then = self.spec_of(past, &place.uid).await.map_err(|why| match why {
-            Unread::Unavailable(why) => NotFound::Interrupted(why),
-            _ => NotFound::Unreadable(why.to_string()),
-        })?;
+        let then = self.spec_of(past, &place.uid).await.map_err(unread)?;
         let Some(period) = Period::archived(past, &review.spec, &then, place.chunks) else {
             return Ok(None);
         };
@@ -205,6 +228,13 @@ impl Restorer {
     }
 }
 
+fn unread(why: Unread) -> NotFound {
+    match why {
+        Unread::Unavailable(why) => NotFound::Interrupted(why),
+        _ => NotFound::Unreadable(why.to_string()),
+    }
+}
+
 fn not_found(Failed { error, .. }: Failed) -> NotFound {
     match error.may_pass() {
         true => NotFound::Interrupted(error.to_string()),
@@ -238,7 +268,7 @@ fn aim_of(review: &Review, end: &Sighting, periods: &[Period]) -> Result<Aim, No
         }
         (Some(Before::Turn(number)), None) => refuse(format!("it has had no turn {number}")),
         (None, None) => match last.filter(|_| end.is_unfinished) {
-            Some(turn) if end.is_joined => refuse(format!(
+            Some(turn) if end.is_joined && !review.is_rollback => refuse(format!(
                 "its last turn, {}, has had several inputs, and some may have been answered",
                 turn.number
             )),

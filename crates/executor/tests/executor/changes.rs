@@ -71,6 +71,8 @@ async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_r
         history,
         past: None,
         before: None,
+        handed_over: None,
+        is_rollback: false,
         has_failed: true,
         has_diverged: false,
         purpose: Purpose::Fork,

@@ -298,13 +298,14 @@ impl super::Fleet {
         self.indexes.to_pack.clone_from(&indexes.to_pack);
         assert_eq!(self.indexes, indexes);
         let (mut catalog, mut states) = (super::Catalog::default(), BTreeMap::new());
-        let mut unused = super::UnusedIndex::default();
+        let (mut unused, mut cohorts) = (super::UnusedIndex::default(), super::Cohorts::default());
         for program in self.each(self.names.values()) {
             unused.replace(&program.spec, None, program.unused());
+            cohorts.replace(None, program.cohort());
             catalog.insert(&program.spec, program.standing());
             *states.entry(self.state(program)).or_default() += 1;
         }
-        assert_eq!(self.unused, unused);
+        assert_eq!((&self.unused, &self.cohorts), (&unused, &cohorts));
         assert_eq!((&self.catalog, self.states()), (&catalog, states));
         self.executors.values().zip(duties).for_each(|(it, before)| assert_eq!(it.duties, before));
     }

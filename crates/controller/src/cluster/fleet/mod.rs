@@ -6,6 +6,7 @@
 //! its lookups return the programs themselves.
 
 mod catalog;
+mod cohorts;
 mod executor;
 mod fitness;
 mod give_ups;
@@ -33,6 +34,8 @@ use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, ModuleHash, Position, ProgramId};
 
 use self::catalog::{Catalog, Standing};
+use self::cohorts::Cohorts;
+pub use self::cohorts::{Cohort, Health};
 pub use self::executor::{Departure, Executor, is_log_moving};
 pub use self::fitness::Fitness;
 pub use self::give_ups::{BACK_OFF, PlacementFailure};
@@ -57,6 +60,7 @@ pub struct Fleet {
     catalog: Catalog,
     totals: catalog::TotalsByApp,
     unused: UnusedIndex,
+    cohorts: Cohorts,
     /// The first that was never used.
     next_id: ProgramId,
     indexes: Indexes,
@@ -83,6 +87,7 @@ impl Fleet {
             catalog,
             totals: Default::default(),
             unused: UnusedIndex::default(),
+            cohorts: Cohorts::default(),
             next_id,
             indexes,
             extent,
@@ -347,6 +352,8 @@ impl Fleet {
         let had = program.totals();
         let (was_unused, unused) = (program.unused(), &mut self.unused);
         Some(ProgramMut {
+            cohort: program.cohort(),
+            cohorts: &mut self.cohorts,
             was_unused,
             unused,
             program,
@@ -381,6 +388,7 @@ impl Fleet {
         self.catalog.insert(&program.spec, program.standing());
         self.totals.replace(&program.spec.app, Default::default(), program.totals());
         self.unused.replace(&program.spec, None, program.unused());
+        self.cohorts.replace(None, program.cohort());
         match program.may_be_packed() {
             true => self.packed.insert(program),
             false => _ = self.programs.insert(program.id(), program),
@@ -393,6 +401,7 @@ impl Fleet {
         self.catalog.remove(&program.spec, program.standing());
         self.totals.replace(&program.spec.app, program.totals(), Default::default());
         self.unused.replace(&program.spec, program.unused(), None);
+        self.cohorts.replace(program.cohort(), None);
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
     }
@@ -408,6 +417,8 @@ pub struct ProgramMut<'a> {
     totals: &'a mut catalog::TotalsByApp,
     was_unused: unused::Entry,
     unused: &'a mut UnusedIndex,
+    cohort: cohorts::Entry,
+    cohorts: &'a mut Cohorts,
     executors: &'a mut BTreeMap<Boot, Executor>,
     indexes: &'a mut Indexes,
 }
@@ -436,6 +447,7 @@ impl Drop for ProgramMut<'_> {
             self.catalog.insert(&self.program.spec, standing);
         }
         self.unused.replace(&self.program.spec, self.was_unused, self.program.unused());
+        self.cohorts.replace(self.cohort.take(), self.program.cohort());
         self.indexes.to_pack.extend(self.program.long_sleep().map(|_| self.program.id()));
         self.indexes.relink(
             self.executors,

@@ -66,7 +66,7 @@ impl Command {
     pub(crate) fn subject(&self) -> Option<&str> {
         match self.inner() {
             Self::Start(Start { name, .. }) | Self::Fork(_, Fork { name, .. }) => Some(name),
-            Self::Deploy(app) => Some(&app.manifest.name),
+            Self::Deploy(app) | Self::DeployCanary(app, _) => Some(&app.manifest.name),
             Self::CreateToken(id, _) => Some(id),
             Self::Copy(_, work) => changes_a_path(work).then_some("files"),
             _ => None,
@@ -88,10 +88,11 @@ impl Command {
         }
     }
 
-    /// Has a new program remember the call that made it.
+    /// Has a new program or rollout remember the call that made it.
     fn name_request(&mut self, id: u64) {
         match self {
             Self::On(_, command) => command.name_request(id),
+            Self::Steer(.., call) => *call = Some(id),
             Self::Start(Start { request, .. })
             | Self::Fork(_, Fork { request, .. })
             | Self::Rewind(_, Rewind { request, .. }) => {

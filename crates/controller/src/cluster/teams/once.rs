@@ -30,8 +30,8 @@ impl Command {
     fn target(&self) -> Option<u64> {
         Some(match self {
             Self::On(_, command) | Self::By(_, command) => return command.target(),
-            Self::Deploy(app) => digest(&["app", &app.manifest.name]),
-            Self::RemoveApp(app) => digest(&["app", app]),
+            Self::Deploy(app) | Self::DeployCanary(app, _) => digest(&["app", &app.manifest.name]),
+            Self::RemoveApp(app) | Self::Steer(app, ..) => digest(&["app", app]),
             Self::SetQuota(app, _) | Self::ChangeQuota(app, _) => digest(&["quota", app]),
             Self::Start(Start { name, .. })
             | Self::Fork(_, Fork { name, .. })
@@ -164,8 +164,10 @@ impl Cluster {
                 let key = KeyId(made);
                 return Ok(join_if(self.keys.ring().newest() >= key, Goal::Rotated(key)));
             }
-            Command::Deploy(app) => Goal::Deployed(app.manifest.name.clone()),
-            Command::RemoveApp(app) => Goal::Deployed(app.clone()),
+            Command::Deploy(app) | Command::DeployCanary(app, _) => {
+                Goal::Deployed(app.manifest.name.clone())
+            }
+            Command::RemoveApp(app) | Command::Steer(app, ..) => Goal::Deployed(app.clone()),
             Command::SetSecret(..) | Command::RemoveSecret(_) => Goal::SecretsInForce,
             Command::SetProgramSecret(name, ..) | Command::RemoveProgramSecret(name, _) => {
                 Goal::AccessInForce(self.program_named(name)?)

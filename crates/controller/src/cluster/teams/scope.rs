@@ -2,7 +2,7 @@
 
 use crate::Manifest;
 use crate::cluster::goals::Goal;
-use crate::cluster::{Cluster, Command, RequestId};
+use crate::cluster::{Cluster, Command, RequestId, Steer};
 use crate::records::Key;
 use crate::view::RefusalKind::Conflict;
 use crate::view::{Grant, Refusal, StatusView};
@@ -20,8 +20,15 @@ impl Cluster {
             Command::Fork(parent, fork) => {
                 self.check_program(grant, parent).and(self.check_program(grant, &fork.name))
             }
-            Command::Deploy(app) => self.check_manifest(grant, &app.manifest),
-            Command::RemoveApp(app) => grant.check(app),
+            Command::Deploy(app) | Command::DeployCanary(app, _) => {
+                self.check_manifest(grant, &app.manifest)
+            }
+            Command::Steer(app, Steer::Rollback(_), _) => {
+                grant.check(app)?;
+                let before = self.apps.revisions(app)?.before();
+                before.map_or(Ok(()), |it| self.check_manifest(grant, &it.app.manifest))
+            }
+            Command::RemoveApp(app) | Command::Steer(app, ..) => grant.check(app),
             Command::RemoveSecret(name) => self.check_secret_is_own(grant, name),
             Command::SetSecret(name, _, binding) => {
                 if binding.apps.is_empty() && !self.secrets.record().values.contains_key(name) {
@@ -52,7 +59,7 @@ impl Cluster {
             Command::SetSecret(name, ..) | Command::RemoveSecret(name) => {
                 (Some(name.clone()), Vec::new())
             }
-            Command::Deploy(app) if grant.is_limited() => {
+            Command::Deploy(app) | Command::DeployCanary(app, _) if grant.is_limited() => {
                 (None, app.manifest.secrets().into_keys().map(str::to_owned).collect())
             }
             _ => return self.begin(request, command),
@@ -73,7 +80,7 @@ impl Cluster {
                     it.set(name.clone(), value.clone(), binding.clone(), &self.apps)
                 })
             }
-            Command::Deploy(app) if grant.is_limited() => {
+            Command::Deploy(app) | Command::DeployCanary(app, _) if grant.is_limited() => {
                 self.secrets.check_share(&grant.apps, |it| it.bind(&app.manifest))
             }
             _ => Ok(()),

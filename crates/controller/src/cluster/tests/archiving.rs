@@ -125,8 +125,13 @@ fn a_point_keeps_its_layer_its_segment_and_its_spec_until_it_is_too_old() {
         panic!("the old code's last records are not copied")
     };
     assert_eq!((order.from, order.end, &*order.spec.as_ref().unwrap().module.0), (40, None, "old"));
-    // The app forgets that revision.
-    (0..10).for_each(|it| deploy(&mut world, &format!("later{it}"), "10m"));
+    // The app forgets that revision, and later upgrades take its place as the way back.
+    for number in 0..10 {
+        deploy(&mut world, &format!("later{number}"), "10m");
+        if number < 2 {
+            world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap();
+        }
+    }
     world.elect();
     let deletion = Job::DeleteModule(ModuleHash("old".into()));
     world.pass(secs(500));

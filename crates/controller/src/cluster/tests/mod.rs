@@ -36,6 +36,8 @@ mod receipts;
 mod releases;
 mod revisions;
 mod rewinds;
+mod rollbacks;
+mod rollouts;
 mod secrets;
 mod shares;
 mod shedding;

@@ -1,4 +1,4 @@
-//! What a program's record names of its past because of `[history]`, and the rules for that.
+//! What a program's record names of its past because of `[history]` or an upgrade, and the rules for that.
 //!
 //! ```text
 //!   a checkpoint is displaced ─▶ its spans join the last point, or it begins a new one
@@ -7,6 +7,7 @@
 //!   too many points ────────────▶ two old ones become one, and no turn goes
 //! ```
 
+mod hand_overs;
 mod thinning;
 
 use std::collections::BTreeSet;
@@ -15,6 +16,8 @@ use driftwood_protocol::past::{Copied, Copying, Point, Retention, Segment, join_
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Checkpoint, History, KeyId, Layer, Lineage, ModuleHash, Position, Span};
 use serde::{Deserialize, Serialize};
+
+use self::hand_overs::HandOver;
 
 /// These two bound the record. So many segments hold over 15 GiB.
 const POINTS_MAX: usize = 64;
@@ -59,9 +62,31 @@ struct KeptPoint {
     /// The store has lost one of its segments, so only its shortcuts lead to the turns after that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_broken: bool,
+    /// Set while it is the way back from an upgrade, whatever `[history]` says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    hand_over: Option<HandOver>,
 }
 
 impl KeptPoint {
+    fn new(point: Point, now_ms: u64) -> Self {
+        Self {
+            uncopied: u64::from(!point.lineage.spans.is_empty()),
+            point,
+            shortcuts: Vec::new(),
+            began_ms: now_ms,
+            ended_ms: now_ms,
+            ran_ms: 0,
+            uncopied_since_ms: now_ms,
+            is_broken: false,
+            hand_over: None,
+        }
+    }
+
+    fn expires_ms(&self, retention: Option<Retention>) -> u64 {
+        let by_retention = self.ended_ms.saturating_add(retention.map_or(0, |it| it.keep_ms));
+        self.hand_over.as_ref().map_or(by_retention, |it| it.until_ms)
+    }
+
     /// Whether it has been given up on before all its records were copied.
     fn has_gap(&self) -> bool {
         let point = &self.point;
@@ -147,9 +172,9 @@ impl Archive {
         sizes.fold(0, u64::saturating_add)
     }
 
-    /// When its oldest point will be too old. Nothing, if it has none.
+    /// When the first of its points will be too old. Nothing, if it has none.
     pub fn expires_ms(&self, retention: Option<Retention>) -> Option<u64> {
-        Some(self.points.first()?.ended_ms.saturating_add(retention.map_or(0, |it| it.keep_ms)))
+        self.points.iter().map(|it| it.expires_ms(retention)).min()
     }
 
     /// Since when its oldest spans have waited to be copied.
@@ -167,16 +192,7 @@ impl Archive {
         }
         let Some(last) = self.points.last_mut().filter(|it| it.takes(&next, retention, now_ms))
         else {
-            return self.points.push(KeptPoint {
-                point: next,
-                shortcuts: Vec::new(),
-                began_ms: now_ms,
-                ended_ms: now_ms,
-                ran_ms: 0,
-                uncopied: 1,
-                uncopied_since_ms: now_ms,
-                is_broken: false,
-            });
+            return self.points.push(KeptPoint::new(next, now_ms));
         };
         // The copy may find an earlier segment lost, and only this checkpoint then leads to the new turns.
         last.shortcuts.push((next.lineage.checkpoint, last.ran_ms));
@@ -196,16 +212,18 @@ impl Archive {
     pub fn trim(&mut self, retention: Option<Retention>, history: &History, now_ms: u64) {
         retention.into_iter().for_each(|it| self.thin(it));
         let size_bytes = retention.map_or(0, |it| it.size_bytes);
-        while let Some(expires_ms) = self.expires_ms(retention) {
-            let has_expired = retention.is_none() || expires_ms <= now_ms;
+        self.forget_hand_overs(now_ms);
+        while let Some(oldest) = self.points.iter().position(|it| it.hand_over.is_none()) {
+            let has_expired =
+                retention.is_none() || self.points[oldest].expires_ms(retention) <= now_ms;
             let fits = self.points.len() <= POINTS_MAX && self.segments().count() <= SEGMENTS_MAX;
             if !has_expired && fits && self.bytes(history) <= size_bytes {
                 return;
             }
-            if has_expired || self.points.len() > 1 || self.points[0].shortcuts.is_empty() {
-                self.points.remove(0);
+            if has_expired || self.points.len() > 1 || self.points[oldest].shortcuts.is_empty() {
+                self.points.remove(oldest);
             } else {
-                self.points[0].shortcuts.clear();
+                self.points[oldest].shortcuts.clear();
             }
             // A segment that was written for nothing must go too, and no later one may come to condemn it.
             self.next_serial += u64::from(self.points.is_empty());
@@ -340,7 +358,8 @@ impl Archive {
             same.for_each(|it| it.from = it.from.max(shared).min(it.range().end));
             kept.uncopied = kept.uncopied.saturating_sub(1).max(1);
         }
-        if kept.uncopied == 0 && kept.point.lineage.segments.is_empty() {
+        if kept.uncopied == 0 && kept.point.lineage.segments.is_empty() && kept.hand_over.is_none()
+        {
             self.points.remove(index);
         }
         self.drop_spare_shortcuts();

@@ -1,7 +1,7 @@
 //! `driftwood apps`, `app` and `history`.
 
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{AppView, RevisionView};
+use driftwood_controller::view::{AppView, RevisionCount, RevisionView, RolloutKind, RolloutView};
 
 use crate::commands::print::{self, ago, or_dash};
 
@@ -29,9 +29,30 @@ pub fn table(apps: &[AppView]) -> String {
             app.revision.to_string(),
             format!("{:.12}", app.module.0),
             states.join(", "),
+            Vec::from_iter(
+                app.revisions.iter().map(count).chain(app.rollout.iter().filter_map(progress)),
+            )
+            .join("; "),
         ]
     };
-    print::table(["NAME", "REVISION", "MODULE", "PROGRAMS"], apps.iter().map(row))
+    print::table(["NAME", "REVISION", "MODULE", "PROGRAMS", "BY REVISION"], apps.iter().map(row))
+}
+
+fn count(&RevisionCount { revision, programs, failed }: &RevisionCount) -> String {
+    let revision = revision.map_or("other code".into(), |it| format!("revision {it}"));
+    format!("{programs} on {revision} ({failed} failed)")
+}
+
+/// Nothing, if it is over.
+fn progress(rollout: &RolloutView) -> Option<String> {
+    let RolloutView { revision, waiting, .. } = rollout;
+    let left = rollout.not_tried + rollout.under_way + waiting;
+    let what = match rollout.kind {
+        RolloutKind::Canary { share } => format!("revision {revision} is a canary for {share}"),
+        _ if left == 0 => return None,
+        _ => format!("{left} have yet to get revision {revision}, of which {waiting} are busy"),
+    };
+    Some(what + &rollout.stopped.map(|why| format!("; stopped {why}")).unwrap_or_default())
 }
 
 pub fn history(revisions: &[RevisionView]) -> String {

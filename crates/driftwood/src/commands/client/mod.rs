@@ -17,6 +17,7 @@ mod nodes;
 mod programs;
 mod ps;
 mod release;
+mod rollout;
 mod secret;
 mod selector;
 mod teams;
@@ -36,10 +37,13 @@ pub enum Command {
     Deploy {
         /// Its driftwood.toml, or the directory that holds it
         manifest: PathBuf,
+        /// Give it to this share of the app's programs, old and new, such as 5%, until `promote` or `rollback`
+        #[arg(long, value_name = "SHARE")]
+        canary: Option<driftwood_controller::view::Share>,
         #[command(flatten)]
         format: Format,
     },
-    /// List the apps
+    /// List the apps, and how many programs run each revision
     Apps(Format),
     /// Manage an app
     #[command(subcommand)]
@@ -63,6 +67,8 @@ pub enum Command {
     Cp(cp::Args),
     Migrate(programs::Migrate),
     Upgrade(upgrade::Args),
+    Promote(rollout::Promote),
+    Rollback(rollout::Rollback),
     Fork(going_back::Fork),
     Rewind(going_back::Rewind),
     Release(release::Args),
@@ -122,7 +128,9 @@ impl Command {
     pub async fn run(self, cluster: &Discovery) -> anyhow::Result<()> {
         let client = &cluster.endpoints()?.client();
         match self {
-            Self::Deploy { manifest, format } => deploy::run(client, &manifest, format).await,
+            Self::Deploy { manifest, canary, format } => {
+                deploy::run(client, &manifest, canary, format).await
+            }
             Self::Apps(format) => format.print(&client.apps().await?, |it| apps::table(it)),
             Self::App(command) => command.run(client).await,
             Self::History { app, format } => {
@@ -139,6 +147,8 @@ impl Command {
             Self::Cp(args) => args.run(client).await,
             Self::Migrate(args) => args.run(client).await,
             Self::Upgrade(args) => args.run(client).await,
+            Self::Promote(args) => args.run(client).await,
+            Self::Rollback(args) => args.run(client).await,
             Self::Fork(args) => args.run(client).await,
             Self::Rewind(args) => args.run(client).await,
             Self::Release(args) => args.run(client).await,

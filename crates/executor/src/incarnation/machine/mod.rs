@@ -134,6 +134,8 @@ pub struct Incarnation {
     /// The newest layer that nobody has a good copy of.
     lost_layer: Option<Layer>,
     upgrade: Option<Box<Upgrade>>,
+    /// Set if an upgrade has found it busy, to the number of the first turn of whose end the leader should hear.
+    awaited_turn: Option<u64>,
     stop: Option<Stop>,
     limiter: RateLimiter,
     entry: Entry,
@@ -173,6 +175,7 @@ impl Incarnation {
             checkpointer: None,
             lost_layer: None,
             upgrade: None,
+            awaited_turn: None,
             stop: None,
             limiter: RateLimiter::default(),
             entry: Entry::default(),

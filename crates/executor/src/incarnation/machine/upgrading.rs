@@ -268,6 +268,10 @@ impl Incarnation {
         if upgrade.is_frozen {
             self.command(Command::GoOn);
         }
+        if let (NotUpgraded::Busy(_), State::Live(live)) = (&why, &self.state) {
+            let next = live.last_turn.map(|it| it.number.0 + u64::from(!it.is_under_way()));
+            self.awaited_turn = Some(next.unwrap_or(0));
+        }
         let report = Report::NotUpgraded(self.id, upgrade.spec.uid.clone(), why);
         self.actions.extend([Action::Successor(SuccessorAction::Drop), Action::Answer(report)]);
     }

@@ -1,0 +1,100 @@
+// One app's revisions, how far its rollout has got, and the commands that say which revision its programs run.
+
+import { byId, command, count, faint, grid, h, time } from "./dom.js";
+import { know } from "./facts.js";
+import { present } from "./present.js";
+
+/** @import { Fact } from "./facts.js" */
+/** @typedef {{revision: number?, programs: number, failed: number}} Count */
+/** @typedef {"upgrade" | "keep_code" | {canary?: {share: number}, rollback?: object}} Kind */
+/** @typedef {{revision: number, kind: Kind, stopped: string?, up_to_date: number, under_way: number, waiting: number, not_tried: number, failures: {new: number, rest: number}, rewound: number, turns_left_behind: number}} Rollout */
+/** @typedef {{name: string, revision: number, revisions: Count[], rollout: Rollout?}} Released */
+/** @typedef {{revision: number, deployed_at_ms: number?, changes: string[], current: boolean}} Revision */
+/** @typedef {{name: string, hitch: string, why: string}} Straggler */
+
+const STRAGGLERS_SHOWN = 50;
+/** By a button's value: its label, its route, its body, and what it asks first. @type {Record<string, [string, string, object, string]>} */
+const COMMANDS = {
+  upgrade: ["Upgrade all", "upgrade", {}, "All its programs will get the current revision."],
+  promote: ["Promote", "promote", {}, "All its programs will get the canary's revision."],
+  rollback: ["Roll back", "rollback", {}, "Its programs will take their state to the revision before. Failed ones lose their last turn."],
+  keep: ["Roll back, keeping the state", "rollback", { keep_state: true }, "The handlers of the revision before will get the newer state."],
+  rewind: ["Roll back and rewind", "rollback", { rewind: true }, "Its programs will forget every turn since their upgrade, and their connections will end."],
+};
+/** @type {Record<string, string>} */
+const STOPS = {
+  failed_in_a_row: "three programs in a row have failed",
+  only_failed: "every program that got it has failed",
+  fails_more_often: "it fails more often than the old code",
+};
+
+byId("rollout").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const { app } = /** @type {HTMLElement} */ (event.target).dataset;
+  const [label, route, body, warning] = COMMANDS[/** @type {HTMLButtonElement} */ (event.submitter).value];
+  if (confirm(`${label}: ${app}? ${warning}`)) command(`${route} ${app}`, `apps/${encodeURIComponent(app)}/${route}`, body);
+});
+
+/** For the table of apps. @param {Released} app @returns {string} */
+export function summary({ revisions, rollout }) {
+  const part = (/** @type {Count} */ { revision, programs, failed }) => {
+    const notes = [isCanary(rollout) && revision === rollout.revision && "canary", failed && `failed: ${failed.toLocaleString()}`].filter(Boolean);
+    return `${programs.toLocaleString()} on ${revision ?? "other code"}${notes.length ? ` (${notes.join(", ")})` : ""}`;
+  };
+  return revisions.map(part).join(", ");
+}
+
+/** The card is there while the programs of one app are listed. @param {string?} name @param {Fact<Released[]>} apps @returns {void} */
+export function draw(name, apps) {
+  const app = apps.value?.find((it) => it.name === name);
+  byId("releases").hidden = !app;
+  if (!app) return;
+  const path = `apps/${encodeURIComponent(app.name)}`;
+  /** @type {Fact<Revision[]>} */
+  const revisions = know(`${path}/revisions`);
+  present(byId("revisions"), revisions, (all) => grid(["Revision", "Deployed", "Changes", "Programs", "Failed"], all.toReversed().map((it) => revisionRow(it, app))));
+  present(byId("rollout"), apps, () => [h("p", {}, progress(app.rollout)), controls(app)]);
+  byId("stragglers").hidden = !app.rollout;
+  if (app.rollout) present(byId("stragglers"), know(`${path}/stragglers`), stragglers);
+}
+
+/** @param {Rollout?} rollout @returns {boolean} */
+function isCanary(rollout) {
+  return typeof rollout?.kind === "object" && "canary" in rollout.kind;
+}
+
+/** @param {Revision} revision @param {Released} app @returns {string[]} */
+function revisionRow({ revision, deployed_at_ms, changes, current }, app) {
+  const { programs = 0, failed = 0 } = app.revisions.find((it) => it.revision === revision) ?? {};
+  const when = deployed_at_ms ? `${new Date(deployed_at_ms).toLocaleDateString()} ${time(deployed_at_ms)}` : "";
+  return [`${revision}${current ? " (current)" : ""}`, when, changes.join(", "), programs.toLocaleString(), failed.toLocaleString()];
+}
+
+/** @param {Rollout?} rollout @returns {string} */
+function progress(rollout) {
+  if (!rollout) return "Programs keep the revision that they have.";
+  const { revision, kind, stopped, up_to_date, under_way, waiting, not_tried, failures, rewound, turns_left_behind } = rollout;
+  const what = typeof kind === "string" ? "Upgrade to" : kind.canary ? `Canary for ${kind.canary.share}% of` : "Rollback to";
+  return [
+    `${what} revision ${revision}: ${up_to_date} up to date, ${waiting} waiting for a turn to end, ${under_way + not_tried} to go.`,
+    failures.new ? `${count(failures.new, "failure")} on it, and ${failures.rest} on other code.` : "",
+    rewound ? `${count(rewound, "program")} rewound, with ${count(turns_left_behind, "turn")} left behind.` : "",
+    stopped ? `It has stopped, since ${STOPS[stopped]}.` : "",
+  ].join(" ");
+}
+
+/** @param {Released} app @returns {Element} */
+function controls({ name, rollout }) {
+  const verbs = [isCanary(rollout) ? "promote" : "upgrade", "rollback", "keep", "rewind"];
+  return h("form", { "data-app": name }, verbs.map((value) => h("button", { value }, COMMANDS[value][0])));
+}
+
+/** @param {Straggler[]} all @returns {unknown} */
+function stragglers(all) {
+  const rows = all.slice(0, STRAGGLERS_SHOWN).map(({ name, hitch, why }) => [
+    h("a", { href: `#${new URLSearchParams({ program: name })}` }, name),
+    hitch.replaceAll("_", " "),
+    why.split("\n")[0],
+  ]);
+  return rows.length ? [grid(["Program", "Hitch", "Why"], rows), all.length > rows.length ? faint("There are more.") : null] : null;
+}

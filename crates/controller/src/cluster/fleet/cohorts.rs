@@ -1,0 +1,135 @@
+//! Each app's programs by what they run, so that neither `apps` nor a rollout looks at those that need nothing.
+//!
+//! A program's record names no revision, since a deploy changes no record. A **cohort** is the programs whose specs
+//! are alike in all that a revision decides, so one of them tells the revision of all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use driftwood_protocol::permit::Hold;
+use driftwood_protocol::{ProgramId, Spec};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Fleet, Program};
+use crate::records::to_json;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Well,
+    Paused,
+    Failed,
+}
+
+/// All of a program that the index depends on. One that will never run again is in no cohort.
+pub type Entry = Option<(Arc<Spec>, Health)>;
+
+#[derive(Debug)]
+pub struct Cohort {
+    /// That of some program which is or was a member.
+    pub spec: Arc<Spec>,
+    members: [BTreeSet<ProgramId>; 3],
+}
+
+impl Cohort {
+    pub fn those(&self, health: Health) -> &BTreeSet<ProgramId> {
+        &self.members[health as usize]
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = ProgramId> {
+        self.members.iter().flatten().copied()
+    }
+
+    /// How many have not failed.
+    pub fn living(&self) -> usize {
+        self.those(Health::Well).len() + self.those(Health::Paused).len()
+    }
+}
+
+impl PartialEq for Cohort {
+    fn eq(&self, other: &Self) -> bool {
+        self.members == other.members
+    }
+}
+
+/// No cohort is empty.
+#[derive(Debug, Default, PartialEq)]
+pub struct Cohorts(BTreeMap<String, BTreeMap<u128, Cohort>>);
+
+impl Program {
+    /// A fork that keeps what a rewind has left behind stays as it is, until somebody releases it.
+    pub fn health(&self) -> Option<Health> {
+        let record = &self.record;
+        let is_kept = record.is_left_behind && record.hold == Hold::Paused;
+        (self.needs_module() && !record.stopping && !self.removed && !is_kept).then_some(match () {
+            () if record.outcome.is_some() => Health::Failed,
+            () if record.hold == Hold::Paused => Health::Paused,
+            () => Health::Well,
+        })
+    }
+
+    pub(super) fn cohort(&self) -> Entry {
+        self.health().map(|health| (self.spec.clone(), health))
+    }
+}
+
+impl Cohorts {
+    pub fn replace(&mut self, old: Entry, new: Entry) {
+        if old
+            .as_ref()
+            .zip(new.as_ref())
+            .is_some_and(|(a, b)| Arc::ptr_eq(&a.0, &b.0) && a.1 == b.1)
+        {
+            return;
+        }
+        if let Some((spec, health)) = old
+            && let Some(cohorts) = self.0.get_mut(&spec.app)
+        {
+            let key = digest(&spec);
+            cohorts.entry(key).and_modify(|it| _ = it.members[health as usize].remove(&spec.id));
+            if cohorts.get(&key).is_some_and(|it| it.all().next().is_none()) {
+                cohorts.remove(&key);
+            }
+            if cohorts.is_empty() {
+                self.0.remove(&spec.app);
+            }
+        }
+        if let Some((spec, health)) = new {
+            let (id, cohorts) = (spec.id, self.0.entry(spec.app.clone()).or_default());
+            let cohort = cohorts
+                .entry(digest(&spec))
+                .or_insert(Cohort { spec, members: Default::default() });
+            cohort.members[health as usize].insert(id);
+        }
+    }
+}
+
+fn digest(spec: &Spec) -> u128 {
+    let Spec {
+        id: _,
+        uid: _,
+        name: _,
+        app: _,
+        predecessor: _,
+        module,
+        args,
+        env,
+        own_env,
+        edits,
+        memory_bytes,
+        file_limits,
+        journal,
+        max_delay_ms,
+        resume_ms,
+        egress,
+        history,
+    } = spec;
+    let env = Vec::from_iter(env.iter().filter(|(name, _)| !own_env.contains(*name)));
+    let limits = (memory_bytes, file_limits, journal, max_delay_ms, resume_ms, egress, history);
+    xxh3_128(&to_json(&(module, args, env, own_env, edits.is_empty(), limits)))
+}
+
+impl Fleet {
+    pub fn cohorts(&self, app: &str) -> impl Iterator<Item = &Cohort> {
+        self.cohorts.0.get(app).into_iter().flat_map(BTreeMap::values)
+    }
+}

@@ -1,0 +1,200 @@
+//! The revision that an app's programs should run is a level, which the leader keeps bringing them to.
+//!
+//! ```text
+//!   upgrade --app, deploy --canary,  ─▶ Rollout, saved ─▶ what is due of ─▶ Roll: which ─▶ one upgrade, or
+//!   promote, rollback                   with the app      each program      go next        one rewind
+//! ```
+//!
+//! This file has the commands that set it. Each program's change is still one commit of its own.
+
+mod comparison;
+mod driving;
+mod due;
+mod pace;
+mod probation;
+mod roll;
+mod views;
+mod waiting;
+
+use std::collections::BTreeMap;
+
+use driftwood_protocol::ProgramId;
+use rand::Rng;
+
+use self::comparison::Comparison;
+use self::due::Aim;
+use self::roll::Roll;
+use super::Cluster;
+use super::goals::Goal;
+use crate::records::{Key, Revision, Revisions, Rollout};
+use crate::view::RefusalKind::{Conflict, Invalid};
+use crate::view::{Promote, Refusal, Rollback, RolloutKind, Share, Stop, UpgradeApp};
+
+/// By app, for each rollout that has been saved.
+pub type Rolls = BTreeMap<String, Roll>;
+
+/// A command that says which revision an app's programs should run.
+#[derive(Clone, Debug)]
+pub enum Steer {
+    /// The latest.
+    Upgrade(UpgradeApp),
+    /// The canary's.
+    Promote(Promote),
+    /// The one before.
+    Rollback(Rollback),
+}
+
+impl Cluster {
+    /// `call` is the same for all tries of one command.
+    pub(super) fn steer(
+        &mut self,
+        app: String,
+        steer: Steer,
+        call: Option<u64>,
+    ) -> Result<Goal, Refusal> {
+        let id = call.unwrap_or_else(|| self.leader.rng.random());
+        let mut revisions = self.apps.revisions(&app)?.clone();
+        if revisions.rollout().is_some_and(|it| it.id == id) {
+            return Ok(Goal::Deployed(app));
+        }
+        let current = revisions.current().number;
+        let to_all = Rollout::new(id, current, RolloutKind::Upgrade, self.fleet.next_id());
+        let rollout = match steer {
+            Steer::Upgrade(UpgradeApp { at_once: Some(0), .. }) => {
+                return Err(Invalid.because("`at_once` must be at least 1"));
+            }
+            Steer::Upgrade(UpgradeApp { keep_code: true, .. }) if revisions.canary().is_some() => {
+                return Err(Conflict
+                    .because(format!("`{app}` has a canary, whose limits and rules are on trial"))
+                    .help(format!("first run `driftwood promote {app}` or `rollback {app}`")));
+            }
+            Steer::Upgrade(UpgradeApp { at_once, keep_code, drop_files }) => {
+                self.check_canary(&app, &revisions)?;
+                let kind = if keep_code { RolloutKind::KeepCode } else { RolloutKind::Upgrade };
+                Rollout { kind, at_once, drop_files, ..to_all }
+            }
+            Steer::Promote(Promote { force }) => match revisions.rollout() {
+                Some(it) if it.is_canary() && force => to_all,
+                Some(it) if it.is_canary() => {
+                    self.check_canary(&app, &revisions).map(|()| to_all)?
+                }
+                Some(it) if (it.revision, it.kind) == (current, RolloutKind::Upgrade) => {
+                    match it.stopped.filter(|_| force) {
+                        Some(_) => to_all,
+                        None => return Ok(Goal::Deployed(app)),
+                    }
+                }
+                _ => {
+                    return Err(Conflict.because(format!("`{app}` has no canary")).help(format!(
+                        "`driftwood upgrade --app {app}` gives its programs revision {current}"
+                    )));
+                }
+            },
+            Steer::Rollback(how) => self.roll_back(&app, &mut revisions, &how, to_all)?,
+        };
+        let text = match rollout.kind {
+            RolloutKind::Rollback { .. } => "is being rolled back to",
+            RolloutKind::KeepCode => "is being given the limits and rules of",
+            _ => "is being upgraded to",
+        };
+        self.record_event(app.clone(), format!("{text} revision {}", rollout.revision));
+        revisions.set_rollout(rollout);
+        self.set_revisions(&app, Some(revisions));
+        Ok(Goal::Deployed(app))
+    }
+
+    /// Makes the current revision a canary, or changes the share of the one that it is. There is nothing to try it
+    /// against if the app has no other, or if all its programs have been told to take it.
+    pub(super) fn make_canary(&mut self, revisions: &mut Revisions, share: Share) {
+        let (number, kind) = (revisions.current().number, RolloutKind::Canary { share });
+        let mut rollout =
+            Rollout::new(self.leader.rng.random(), number, kind, self.fleet.next_id());
+        match revisions.rollout().filter(|it| it.revision == number) {
+            _ if revisions.before().is_none_or(|it| it.number == number) => return,
+            Some(it) if it.kind == kind && it.stopped != Some(Stop::FailedInARow) => return,
+            Some(it) if it.is_canary() => {
+                rollout.failures = it.failures;
+                rollout.stopped = it.stopped.filter(|it| *it == Stop::FailsMoreOften);
+            }
+            Some(it) if it.kind != RolloutKind::KeepCode => return,
+            _ => {}
+        }
+        let app = revisions.current().app.manifest.name.clone();
+        self.record_event(app, format!("is trying revision {number} on {share} of its programs"));
+        revisions.set_rollout(rollout);
+    }
+
+    /// The operator has given this program another spec, which stays until the app's next rollout.
+    pub(super) fn excuse_from_rollout(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.program(id) else { return };
+        let app = program.spec.app.clone();
+        let rollout = self.apps.revisions(&app).ok().and_then(|it| Some(it.rollout()?.id));
+        if rollout.is_some() && rollout != program.record.excused_from {
+            self.fleet.change(id, |it| it.record.excused_from = rollout);
+            self.unsaved.urgently(Key::Program(id));
+            self.sort_in_roll(id);
+        }
+    }
+
+    fn aim(&self, app: &str) -> Option<Aim<'_>> {
+        Aim::of(self.apps.revisions(app).ok()?)
+    }
+
+    fn check_canary(&self, app: &str, revisions: &Revisions) -> Result<(), Refusal> {
+        let Some(aim) = Aim::of(revisions).filter(|it| it.rollout.is_canary()) else {
+            return Ok(());
+        };
+        let comparison = Comparison::of(aim, app, &self.fleet);
+        let why = match aim.rollout.stopped {
+            _ if comparison.is_worse() => {
+                format!("has failed more often than the rest: {}", comparison.describe())
+            }
+            None | Some(Stop::FailsMoreOften) => return Ok(()),
+            Some(stop) => format!("has stopped {stop}"),
+        };
+        Err(Conflict.because(format!("the canary of `{app}` {why}")).help(format!(
+            "`driftwood rollback {app}` ends it, and `driftwood promote {app} --force` overrules this"
+        )))
+    }
+
+    /// Makes the revision before current. A repeat goes no further back.
+    fn roll_back(
+        &mut self,
+        app: &str,
+        revisions: &mut Revisions,
+        &Rollback { rewind, keep_state }: &Rollback,
+        to_all: Rollout,
+    ) -> Result<Rollout, Refusal> {
+        if rewind && keep_state {
+            return Err(Invalid.because("a rollback cannot both rewind and keep the state"));
+        }
+        let target = revisions.before().cloned().ok_or_else(|| {
+            Conflict
+                .because(format!("`{app}` has no earlier revision to go back to"))
+                .help(format!("see `driftwood history {app}`"))
+        })?;
+        let from = match revisions.rollout().filter(|it| it.revision == to_all.revision) {
+            Some(&Rollout { kind: RolloutKind::Rollback { from, .. }, .. }) => from,
+            _ => to_all.revision,
+        };
+        let kind = RolloutKind::Rollback { from, rewinds: rewind };
+        let rollout = Rollout { revision: target.number, kind, ..to_all };
+        let aim = Aim { rollout: &rollout, target: &target, revisions };
+        let has_handlers = |it: &&Revision| it.app.manifest.upgrade.is_none();
+        let left =
+            self.fleet.cohorts(app).filter_map(|it| aim.left_by(&it.spec)).find(has_handlers);
+        if let Some(left) = left.filter(|_| !rewind && !keep_state) {
+            let (new, old) = (left.number, target.number);
+            return Err(Conflict
+                .because(format!(
+                    "revision {new} of `{app}` has no `[upgrade]`, and the handlers of revision {old} may misread its state"
+                ))
+                .help(
+                    "add `--keep-state` if they can read it, or `--rewind` to take each program back to the moment of its upgrade",
+                ));
+        }
+        self.bind_secrets(&target.app.manifest)?;
+        revisions.go_back();
+        Ok(rollout)
+    }
+}

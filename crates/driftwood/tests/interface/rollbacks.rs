@@ -1,0 +1,130 @@
+//! Rollouts that outlive their command, `driftwood rollback`, and canaries.
+
+use anyhow::Result;
+use driftwood_lab::{guest, wait};
+use serde_json::json;
+
+use crate::egress::{answer, request, server};
+use crate::long_sleep;
+use crate::rewinds::{json_of, visit};
+use crate::rig::{User, await_state, cluster, deploy, move_then_crash, refusal};
+
+#[test]
+fn a_busy_program_is_listed_and_takes_the_revision_after_the_command_has_returned() -> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    assert_eq!([user.ask("count")?, user.ask("busy yes")?], ["1", ""]);
+    deploy(&cluster, "env.CODE = 'new'")?;
+    let report = json_of(&cluster, &["upgrade", "--app", "probe", "--wait", "1"])?;
+    assert_eq!((&report["up_to_date"], &report["waiting"][0]["name"]), (&json!(0), &json!("a")));
+
+    user.ask("busy no")?;
+    wait::until("the new code", || Ok(user.ask("env CODE")? == "new"))?;
+    assert_eq!(user.ask("count")?, "2");
+    Ok(())
+}
+
+#[test]
+fn a_rollback_brings_back_programs_that_a_message_or_a_timer_has_killed_at_their_urls() -> Result<()>
+{
+    let cluster = cluster("")?;
+    let programs = ["a", "b", "c"].map(|name| cluster.start("probe", name, &[]));
+    let programs = programs.into_iter().collect::<Result<Vec<_>>>()?;
+    deploy(&cluster, "env.CODE = 'bad'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    let mut users = Vec::new();
+    for (program, last) in programs.iter().zip(["exit 3", "doom-soon", "env CODE"]) {
+        let mut user = User::connect(program, "anchor-0")?;
+        assert_eq!(user.ask("count")?, "1");
+        user.send(last)?;
+        users.push(user);
+    }
+    ["a", "b"].iter().try_for_each(|name| await_state(&cluster, name, "failed"))?;
+    let counts = &json_of(&cluster, &["apps"])?[0]["revisions"];
+    assert_eq!(*counts, json!([{"revision": 2, "programs": 3, "failed": 2}]));
+
+    assert!(refusal(&cluster, &["rollback", "probe"]).contains("--keep-state"));
+    let report = json_of(&cluster, &["rollback", "probe", "--keep-state"])?;
+    assert_eq!([&report["up_to_date"], &report["rewound"]], [3, 2]);
+    assert_eq!([users[2].receive()?, users[2].ask("env CODE")?], ["bad", ""]);
+    for program in &programs {
+        let mut user = User::connect(program, "anchor-0")?;
+        assert_eq!([user.ask("count")?, user.ask("env CODE")?], ["2", ""]);
+        assert_eq!(json_of(&cluster, &["inspect", &program.name])?["held"], false);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rollback_that_has_kept_a_spoilt_state_can_be_followed_by_one_that_rewinds() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'");
+    let cluster = cluster(&rule)?;
+    cluster.start("probe", "a", &[])?;
+    assert_eq!(visit(&cluster, "a")?.ask("count")?, "1");
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    answer(request(&listener)?.0)?;
+    await_state(&cluster, "a", "failed")?;
+
+    // The new code had spoilt its count as it took over.
+    for (flag, count) in [("--keep-state", "0"), ("--rewind", "2")] {
+        cluster.cli(&["rollback", "probe", flag])?;
+        let mut user = visit(&cluster, "a")?;
+        assert_eq!([user.ask("count")?, user.ask("env FAIL_AFTER")?], [count, ""]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rewinding_rollback_finds_the_moment_of_an_upgrade_that_recovery_no_longer_keeps() -> Result<()>
+{
+    let cluster = long_sleep::cluster("")?;
+    for (name, command) in [("plain", "env CODE"), ("filed", "write-file /tmp/f old")] {
+        let mut user = User::connect(&cluster.start("probe", name, &[])?, "anchor-0")?;
+        assert_eq!([user.ask("count")?, user.ask(command)?], ["1", ""]);
+    }
+    deploy(&cluster, "env.CODE = 'bad'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    for name in ["plain", "filed"] {
+        let mut user = visit(&cluster, name)?;
+        assert_eq!([user.ask("count")?, user.ask("write-file /tmp/f spoilt")?], ["2", ""]);
+    }
+    for name in ["plain", "filed"] {
+        long_sleep::await_long_sleep(&cluster, name)?;
+        assert!(json_of(&cluster, &["inspect", name])?["history"]["refuge"].is_null());
+    }
+
+    let report = json_of(&cluster, &["rollback", "probe", "--rewind"])?;
+    assert!(report["rewound"] == 2 && report["turns_left_behind"].as_u64() >= Some(4), "{report}");
+    move_then_crash(&cluster, "filed")?;
+    for name in ["plain", "filed"] {
+        let mut user = visit(&cluster, name)?;
+        assert_eq!([user.ask("count")?, user.ask("env CODE")?], ["2", ""]);
+        assert_eq!(user.ask("read-file /tmp/f")? == "old", name == "filed");
+    }
+    assert_eq!(json_of(&cluster, &["rollback", "probe", "--rewind"])?["rewound"], 0);
+    Ok(())
+}
+
+#[test]
+fn a_canary_that_has_failed_is_promoted_only_by_force() -> Result<()> {
+    let cluster = cluster("")?;
+    let names = ["a", "b", "c", "d"];
+    names.iter().try_for_each(|name| cluster.start("probe", name, &[]).map(drop))?;
+    let (project, module) = (tempfile::tempdir()?, guest::build_wasm("crates/lab/probe")?);
+    let manifest = format!("name = 'probe'\nmodule = {module:?}\nenv.CODE = 'new'");
+    std::fs::write(project.path().join("driftwood.toml"), manifest)?;
+    let path = project.path().to_string_lossy();
+    assert!(refusal(&cluster, &["deploy", &path, "--canary", "0.5"]).contains("such as 5%"));
+    assert!(cluster.cli(&["deploy", &path, "--canary", "50%"])?.contains("2 up to date"));
+
+    let codes =
+        || names.iter().map(|it| visit(&cluster, it)?.ask("env CODE")).collect::<Result<Vec<_>>>();
+    let canary = names[codes()?.iter().position(|it| it == "new").expect("two have it")];
+    visit(&cluster, canary)?.send("exit 3")?;
+    await_state(&cluster, canary, "failed")?;
+    assert!(refusal(&cluster, &["promote", "probe"]).contains("failed more often"));
+    assert_eq!(json_of(&cluster, &["promote", "probe", "--force"])?["up_to_date"], 3);
+    Ok(())
+}
