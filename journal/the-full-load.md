@@ -9,6 +9,20 @@ One machine cannot keep both ends of [thin links](thin-links.md) busy, and has n
 
 1. **A tenth.** What does an event cost each role with 2.2 programs to a link, and what gives first when the load is raised? 30 executors of four cores have their full 133 programs and 60 links each.
    Their 60 anchors then have a tenth of their load, so a second run has six anchors at their full load.
+2. **The full size.** Do the parts that the whole fleet shares carry it: the leader with 36,000 heartbeats a second, the metadata nodes, 24 journal nodes, and anchors with 300 links each?
+   What does the loss of 20 executors at once cost at that load? A tenth cannot tell, since each of those grows with the fleet.
+
+The smallest cluster for that follows from the tenth:
+
+| | The tenth kept busy | So the whole needs | Machines |
+|---|---|---|---|
+| Executors | 71 cores, and a rack's loss adds a fourteenth | 760, and half as many again for the hosts' share | 150 of eight cores |
+| Anchors and labs | 31 | 310, and a tunnel's thread for each anchor | 60 of eight |
+| Journal | 8, with 35,000 writes a second | 83, and no tunnel's thread over 75% | 24 of six |
+| Store | 1.3, and 50 GB | 500 GB, on disks of 24 | 16 of four, which allows heaps of 2 to 6 MB |
+| Controllers; metadata | 3 | Unknown | 3 and 3 of eight |
+
+That is 256 machines with 1,936 cores.
 
 ## The method
 
