@@ -34,6 +34,9 @@ LangGraph's saver is a `defaultdict` of a lambda, which cannot be pickled, but t
 Python has no `const`. A constant is an immutable value whose name no function assigns, by the text, and which is still the object that it was when the first user came. The second test catches `globals()[...]`, and costs a copy of each of the project's namespaces.
 Only statements are read, and only in a hand-over. A mutable value in capitals is a constant only while it equals its literal, so `TOOLS` needs no entry and `LOG = []` does once it has been used.
 
+At first functions were never variables, and classes only for containers that had changed. An independent review found four ways to lose state through that: a singleton in `cls._instance`, an object in a class attribute, a `functools.cache` around a constructor,
+and a function's attributes and default arguments. Each is now a variable. An attribute can be kept by its path, and a cache or a closure can only be dropped.
+
 A dotted path would have been a way to lose state in silence: keep `saver.storage`, forget `saver.blobs`, and every message is gone. To demand a list of all of an object's attributes would name dozens. So a container beside a kept one refuses if it holds something and the new code's is empty.
 
 In TypeScript the bundler renames variables and turns `const` into `var`, so each of the project's files gets one statement in front, with a getter for each name. It comes first because a top level may never end.

@@ -65,7 +65,6 @@ pub struct Survey {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Unlisted {
     can_carry: bool,
-    is_container: bool,
     /// If it is an object that cannot be carried, the paths of the containers in it that hold something.
     parts: BTreeSet<String>,
     empty_parts: BTreeSet<String>,
@@ -148,8 +147,8 @@ impl Steps {
 }
 
 impl Section {
-    /// Proposes to lose only what the new code has been seen to make or start for itself, and objects that
-    /// hold nothing for which the new code has an empty container. The rest goes in `keep`, where it refuses by name if it cannot be carried.
+    /// Proposes to lose only what the new code has been seen to make or start for itself.
+    /// The rest goes in `keep`, where it refuses by name if it cannot be carried.
     fn propose(plan: Option<&Plan>, old: &Survey, new: &Survey) -> Self {
         let Plan { keep, drop, restart, .. } = plan.cloned().unwrap_or_default();
         let mut section = Self { keep: keep.iter().map(Kept::to_string).collect(), drop, restart };
@@ -158,10 +157,10 @@ impl Section {
             let is_state = |part: &&String| own.is_none_or(|it| it.empty_parts.contains(*part));
             let parts = Vec::from_iter(variable.parts.iter().filter(is_state).cloned());
             let is_made_anew = own.is_some_and(|it| !it.can_carry);
-            match variable.can_carry || variable.is_container {
+            match is_made_anew {
                 _ if !parts.is_empty() => section.keep.extend(parts),
-                true if !is_made_anew => section.keep.push(name.clone()),
-                _ => section.drop.push(name.clone()),
+                true => section.drop.push(name.clone()),
+                false => section.keep.push(name.clone()),
             }
         }
         section
@@ -199,11 +198,12 @@ mod tests {
 
     use super::*;
 
-    fn survey(variables: &[(&str, bool, bool, &[&str])], waiting: &[&str]) -> Option<Survey> {
-        let unlisted = Value::from_iter(variables.iter().map(|&(name, can, is, parts)| {
-            let (empty, parts): (Vec<&str>, Vec<_>) = parts.iter().partition(|it| it.ends_with("[]"));
+    fn survey(variables: &[(&str, bool, &[&str])], waiting: &[&str]) -> Option<Survey> {
+        let unlisted = Value::from_iter(variables.iter().map(|&(name, can, parts)| {
+            let (empty, parts): (Vec<&str>, Vec<_>) =
+                parts.iter().partition(|it| it.ends_with("[]"));
             let empty = Vec::from_iter(empty.iter().map(|it| it.trim_end_matches("[]")));
-            (name, json!({ "can_carry": can, "is_container": is, "parts": parts, "empty_parts": empty }))
+            (name, json!({ "can_carry": can, "parts": parts, "empty_parts": empty }))
         }));
         let waiting = Value::from_iter(waiting.iter().map(|&it| (it, json!([]))));
         Some(serde_json::from_value(json!({ "unlisted": unlisted, "waiting": waiting })).unwrap())
@@ -212,18 +212,18 @@ mod tests {
     #[test]
     fn only_what_the_new_code_makes_or_starts_for_itself_is_proposed_to_be_lost() {
         let old = [
-            ("client", false, false, &["client.headers"][..]),
-            ("conversation", true, true, &[]),
-            ("has_a_lambda", false, true, &[]),
-            ("renamed", true, true, &[]),
-            ("saver", false, false, &["saver.made_on_first_use", "saver.storage"]),
-            ("sockets", false, true, &[]),
+            ("client", false, &["client.headers"][..]),
+            ("conversation", true, &[]),
+            ("has_a_lambda", false, &[]),
+            ("renamed", true, &[]),
+            ("saver", false, &["saver.made_on_first_use", "saver.storage"]),
+            ("sockets", false, &[]),
         ];
         let new = [
             old[0],
             old[1],
-            ("has_a_lambda", true, true, &[]),
-            ("saver", false, false, &["saver.storage[]"]),
+            ("has_a_lambda", true, &[]),
+            ("saver", false, &["saver.storage[]"]),
             old[5],
         ];
         let (old, new) = (survey(&old, &["approve", "main"]), survey(&new, &["main"]));

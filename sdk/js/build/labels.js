@@ -49,9 +49,9 @@ export function labelOwnCode(tree, stretches) {
       // Whoever awaits that promise is pending for as long.
       isInPromise = parent.type === "NewExpression" && parent.callee.name === "Promise";
       if (node.async) label(path);
-    } else if (module !== undefined && node.type === "CallExpression" && /^set(Timeout|Interval)\d*$/.test(node.callee.name) && !isInPromise) {
+    } else if (module !== undefined && node.type === "CallExpression" && timerOf(node) && !isInPromise) {
       const own = node.arguments[0]?.name;
-      label(own ? [originalName(own, parents) ?? own] : [...path, node.callee.name.replace(/\d+$/, "")]);
+      label(own ? [originalName(own, parents) ?? own] : [...path, timerOf(node)]);
     }
     const inside = node.type === "ParenthesizedExpression" ? parents : [...parents, node];
     for (const child of childrenOf(node)) visit(child, inside, path, isInPromise);
@@ -59,6 +59,13 @@ export function labelOwnCode(tree, stretches) {
 
   visit(tree, [], [], false);
   return labels;
+}
+
+/** As a global, or from `node:timers`. @param {Node} call @returns {string | undefined} */
+function timerOf({ callee }) {
+  const called = callee.expression?.expressions?.at(-1) ?? callee;
+  const isOurs = /^(globalThis|global|self|import_(node_)?timers\d*)$/.test(called.object?.name) && !called.optional;
+  return (isOurs ? called.property.name : called.name)?.match(/^(set(?:Timeout|Interval))\d*$/)?.[1];
 }
 
 /** The bundler makes a function of a module that is loaded on demand. @param {Node[]} parents */

@@ -74,8 +74,9 @@ async function describe(source, loader) {
 function describeVariable(name, kind, init, functions, source) {
   const loaded = init?.argument ?? init;
   const isModule = loaded?.type === "ImportExpression" || loaded?.callee?.name === "require";
-  const isType = kind !== "const" && new RegExp(`\\b(enum|namespace|class)\\s+${name.replaceAll("$", "\\$")}\\b`).test(source);
-  if (isType || (kind === "const" && (isModule || init?.type === "ClassExpression"))) return { kind: "code", ...shapeOf(init) };
+  const isType = kind !== "const" && new RegExp(`\\b(enum|class)\\s+${name.replaceAll("$", "\\$")}\\b`).test(source);
+  if (kind === "const" && isModule) return { kind: "module" };
+  if (isType || (kind === "const" && /(Class|Function)Expression/.test(init?.type))) return { kind: "code", ...shapeOf(init) };
   if (kind === "let" || kind === "var") return { kind: "let" };
   const isMade = init?.type === "CallExpression" && (functions.has(init.callee.name) || /Function/.test(init.callee.type));
   return { kind: "const", isMade, written: name === name.toUpperCase() ? written(init) : undefined };
@@ -117,8 +118,10 @@ function shapeOf(node) {
       (fields[left.property.name] ??= {}).isThereAtOnce ||= member.kind === "constructor";
     }
   }
-  const isPrivate = (/** @type {Node} */ it) => it.key?.type === "PrivateIdentifier" && !it.static;
-  return { fields, statics, hasPrivate: node.body.body.some(isPrivate) };
+  /** @type {Node[]} */
+  const hidden = node.body.body.filter((/** @type {Node} */ it) => it.key?.type === "PrivateIdentifier");
+  const hidesState = hidden.some((it) => it.static && it.type === "PropertyDefinition");
+  return { fields, statics, hidesState, hasPrivate: hidden.some((it) => !it.static) };
 }
 
 /** As JSON, if it is written out in full. @param {Node?} node @returns {string | undefined} */

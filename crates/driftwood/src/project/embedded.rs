@@ -81,6 +81,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/builtin.py"),
     file!("python", "guest/_driftwood/calls.py"),
     file!("python", "guest/_driftwood/carry/__init__.py"),
+    file!("python", "guest/_driftwood/carry/hidden.py"),
     file!("python", "guest/_driftwood/carry/kinds.py"),
     file!("python", "guest/_driftwood/carry/packing.py"),
     file!("python", "guest/_driftwood/carry/pouring.py"),

@@ -35,8 +35,7 @@ export function give(plan) {
   const refused = new Map(Object.entries(names.unreachable));
   const { kept, fresh } = findKept(plan, names, refused);
   const { variables, constants } = names.variables();
-  const isKept = (/** @type {string} */ name) => keptNames.has(name);
-  const keptNames = new Set([...kept.values()].flatMap((it) => [it.name, it.variable]));
+  const isKept = (/** @type {string} */ name) => [...kept.values()].some((it) => isWithin(it.name, name));
   const isDropped = (/** @type {string} */ name) => plan.drop.some((it) => isWithin(name, it));
   const unlisted = [...variables].filter(([name]) => !isKept(name) && !isDropped(name) && !refused.has(name));
   const absent = fresh.length > 0 ? `, and the old code has no ${listed(fresh, " or ")}` : "";
@@ -156,7 +155,7 @@ function leftBeside(kept, names, isDropped) {
 
 /** What a dry run needs to propose a list for it. @param {string} name @param {unknown} value @param {Set<unknown>} seen @param {Names} names */
 function survey(name, value, seen, names) {
-  const [can_carry, is_container] = [canCarry(value, names), CONTAINERS.includes(kindOf(value, names))];
-  const whole = can_carry || is_container ? null : value;
-  return { can_carry, is_container, parts: partsOf(name, whole, seen, names), empty_parts: partsOf(name, whole, new Set(), names, true) };
+  const can_carry = canCarry(value, names);
+  const whole = can_carry || CONTAINERS.includes(kindOf(value, names)) ? null : value;
+  return { can_carry, parts: partsOf(name, whole, seen, names), empty_parts: partsOf(name, whole, new Set(), names, true) };
 }

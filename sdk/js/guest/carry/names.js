@@ -3,8 +3,8 @@
 /**
  * @typedef {{ isThereAtOnce?: boolean, written?: string }} Field `written` is its first value as JSON, if the text has all of that.
  * @typedef {{ facts: string, get(): any, set?(value: unknown): void }} Declaration
- * @typedef {{ name: string, kind: "code" | "const" | "let", isMade?: boolean, written?: string, get(): any, set?(value: unknown): void,
- *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean }} Name
+ * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, written?: string, get(): any, set?(value: unknown): void,
+ *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean }} Name
  * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
  */
 
@@ -74,10 +74,16 @@ export class Names {
     /** @type {Map<string, any>} */
     const variables = new Map();
     const constants = [];
-    for (const { name, kind, get, isMade, written, statics } of this.all.values()) {
+    for (const { name, kind, get, isMade, written, statics, hidesState } of this.all.values()) {
       const value = get();
+      if (kind === "module") continue;
       if (kind === "code") {
-        for (const [key, field] of Object.entries(statics ?? {})) if (hasChanged(value[key], field)) variables.set(`${name}.${key}`, value[key]);
+        if (hidesState) variables.set(name, value);
+        // A class's static fields, and a function's properties.
+        for (const [key, held] of typeof value === "function" ? Object.entries(value) : []) {
+          const first = statics?.[key]?.written;
+          if (first === undefined ? typeof held !== "function" && !(isObject(held) && isFixed(held, new Set())) : jsonOf(held) !== first) variables.set(`${name}.${key}`, held);
+        }
       } else if (kind === "let" || (typeof value === "function" && isMade)) variables.set(name, value);
       else if (typeof value === "function") continue;
       else if (isFixed(value, new Set()) || (written !== undefined && jsonOf(value) === written)) constants.push(name);
@@ -85,12 +91,6 @@ export class Names {
     }
     return { variables, constants };
   }
-}
-
-/** @param {unknown} value @param {Field} field */
-function hasChanged(value, { written }) {
-  if (written !== undefined) return jsonOf(value) !== written;
-  return (value instanceof Map || value instanceof Set) && value.size > 0;
 }
 
 /** @param {unknown} value */

@@ -85,6 +85,7 @@ export class Packer {
 
   /** After an error the packer is of no use. @param {unknown} value */
   add(value) {
+    if (this.#names.code.get(value)?.hidesState) throw new CannotCarry("has a private static field, which cannot be carried");
     if (isObject(value) && !kindOf(value, this.#names)) throw new CannotCarry(`is ${describe(value)}, which cannot be carried`);
     const packed = this.#value(value);
     while (this.entries.length < this.#objects.length) this.entries.push(this.#entry(this.#objects[this.entries.length]));

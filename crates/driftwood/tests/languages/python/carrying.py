@@ -13,10 +13,10 @@ from textwrap import dedent
 RUNNER = """
 import json, sys, types
 from _driftwood import carry
-from _driftwood.carry import project
+from _driftwood.carry import project, source
 
 folder, side, plan, then = sys.argv[1:]
-project.root = folder + "/"
+source.root = folder + "/"
 sys.path.insert(0, folder)
 project.note_start()
 main = sys.modules["__main__"] = types.ModuleType("__main__")
@@ -150,6 +150,58 @@ def only_what_cannot_have_changed_is_a_constant():
     carried(files, lives=lives + "; cache[1] = 2", keep=keep, drop=["recall"], check=check)
 
 
+def state_in_a_class_or_a_function_is_a_variable_too():
+    code = """
+        import contextlib, dataclasses, functools, typing
+        class Store:
+            def __init__(self):
+                self.items = []
+        class Memory:
+            _instance, limit = None, 5
+            store = Store()
+            @classmethod
+            def get(cls):
+                cls._instance = cls._instance or cls()
+                Store.count = 1
+            def seen(self, all={}):
+                all[1] = 1
+            size = property(lambda self: super().size)
+        @dataclasses.dataclass
+        class Plain:
+            tags: list = dataclasses.field(default_factory=list)
+        class Pair(typing.NamedTuple):
+            a: int = 1
+        def counted(function):
+            calls = 0
+            def wrapper():
+                nonlocal calls
+                calls += 1
+            return wrapper
+        def passed_on(function):
+            return functools.wraps(function)(lambda: function())
+        @counted
+        def tool(): pass
+        @passed_on
+        def innocent(options={"a": 1}): pass
+        @contextlib.contextmanager
+        def library(): yield
+        @functools.cache
+        def get_store(): return Store()
+        @functools.cache
+        def unused(): pass
+        def handler(log=[]): log.append(1)
+        handler.seen = []
+    """
+    lives = "Memory.get(); Memory().seen(); get_store(); handler(); handler.seen += [1]; Memory.store.items += [2]"
+    keep = ["Memory._instance", "Memory.store", "handler.seen"]
+    drop = ["Memory.seen", "Store.count", "get_store", "handler", "tool"]
+    found = upgrade(code, lives=lives, is_dry_run=True)
+    assert sorted(found["refused"]) == sorted(keep + drop), found["refused"]
+    check = "assert (type(Memory._instance), Memory.store.items, handler.seen) == (Memory, [2], [1])"
+    carried(code, lives=lives, keep=keep, drop=drop, check=check)
+    stopped(409, ["`f`", "default"], "def f(log=[]): log.append(1)", lives="f()", keep=["f"])
+
+
 def other_modules_are_loaded_and_their_importers_see_the_carried_value():
     files = {"main.py": "from pkg.ids import session", "pkg/ids.py": "session = 'new'"}
     old = files | {"pkg/ids.py": "session = 'old'"}
@@ -158,6 +210,8 @@ def other_modules_are_loaded_and_their_importers_see_the_carried_value():
     lives, check = "import tools; tools.cache[1] = 2", "import tools; assert tools.cache == {1: 2}"
     carried(lazy, lives=lives, keep=["tools.cache"], check=check)
     stopped(409, ["`notes`", "twice"], "notes = []", lives="import main", keep=["notes"])
+    made_up = "import sys; sys.modules['x'] = type(sys)('x'); sys.modules['x'].__file__ = 'x.py'"
+    carried("notes = []", lives=made_up, keep=["notes"])
 
 
 def an_object_that_cannot_be_carried_refuses_by_name():

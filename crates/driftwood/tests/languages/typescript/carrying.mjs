@@ -123,6 +123,20 @@ const TESTS = {
     await carried(files, { lives, check, keep: variables.filter((it) => it !== "recall"), drop: ["recall"] });
   },
 
+  async "state in a class or a function is a variable too"() {
+    const code = `
+      class Store { items = [] }
+      class Memory { static instance?: Memory; static store = new Store(); static NAME = "a"; static get = () => (Memory.instance ??= new Memory()); }
+      class Secretive { static #all = []; }
+      function handler() {} handler.seen = [];
+      const tool = () => {}; tool.calls = 0;`;
+    const [lives, keep] = ["Memory.get(); Memory.store.items.push(1); handler.seen.push(2); tool.calls++", ["Memory.instance", "Memory.store", "handler.seen", "tool.calls"]];
+    assert.deepEqual(Object.keys((await upgrade(code, { lives, is_dry_run: true })).refused).sort(), [...keep, "Secretive"].sort());
+    const check = "assert.deepEqual([Memory.instance instanceof Memory, Memory.store.items, handler.seen, tool.calls], [true, [1], [2], 1])";
+    await carried(code, { lives, keep, drop: ["Secretive"], check });
+    await stopped(409, ["`Secretive`", "private"], code, { lives, keep: [...keep, "Secretive"] });
+  },
+
   async "an object that cannot be carried refuses by name"() {
     for (const value of ["new AbortController()", "[Promise.resolve()]", "[() => 1]", "{ get a() { return 1 } }", "new Secret()"]) {
       await stopped(409, ["`thing`"], `class Secret { #key = 1 } const thing = ${value};`, { keep: ["thing"] });
@@ -173,6 +187,8 @@ const TESTS = {
     await stopped(503, ["`websocket`"], files, { lives: "noteSocket('greet')" });
     await carried(files, { lives: "noteSocket('greet'); noteSocket()()", restart: ["greet"] });
     await stopped(503, ["`remind`"], files, { lives: "setTimeout(remind, 1e6)" });
+    const imported = "import { setInterval } from 'node:timers'; function tick() {} setInterval(tick, 1e6); globalThis.setTimeout(() => {}, 1e6);";
+    await stopped(503, ["`tick`", "`setTimeout`"], imported);
     await carried(files, { lives: "clearTimeout(setTimeout(remind, 1e6))" });
   },
 };

@@ -24,7 +24,11 @@ REFUSED, MUST_WAIT = 409, 503
 
 def serves_state(main: types.ModuleType) -> bool:
     """Whether the program's own server has routes for the hand-over."""
-    return any(it.serves_state for it in Project(main).sources.values())
+    try:
+        return any(it.serves_state for it in Project(main).sources.values())
+    except Exception:
+        # From here it would end the program's server. `give` meets it again, and refuses.
+        return False
 
 
 def give(plan: Plan, main: types.ModuleType, other_main: types.ModuleType | None) -> Answer:
@@ -32,7 +36,7 @@ def give(plan: Plan, main: types.ModuleType, other_main: types.ModuleType | None
     project, refused = Project(main), dict[str, str]()
     kept, fresh = _find_kept(plan, project, other_main, refused)
     variables, constants = project.variables()
-    listed = {place.variable for place in kept.values()} | {place.name for place in kept.values()}
+    listed = {name for name in [*variables, *constants] if any(is_within(it.name, name) for it in kept.values())}
     dropped = {it.name if isinstance(it := project.find(name), Place) else name for name in plan["drop"]}
     unlisted = {
         name: value
@@ -200,9 +204,8 @@ def _survey(unlisted: dict[str, Any], kept: dict[str, Place]) -> dict[str, Any]:
     survey = {}
     for name, value in unlisted.items():
         can_carry = not why_not(value)
-        is_container = bool(family_of(value))
-        whole = None if can_carry or is_container else value
+        whole = None if can_carry or family_of(value) else value
         empty = list(parts(name, whole, set(), are_empty=True))
         found = {"parts": list(parts(name, whole, seen)), "empty_parts": empty}
-        survey[name] = {"can_carry": can_carry, "is_container": is_container, **found}
+        survey[name] = {"can_carry": can_carry, **found}
     return survey

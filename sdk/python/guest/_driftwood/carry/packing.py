@@ -7,6 +7,7 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
+from .hidden import hides_state
 from .kinds import attributes, family_of, is_code, is_scalar, package_of
 from .project import fields_of, is_own
 
@@ -41,6 +42,8 @@ class Packer(pickle.Pickler):
 
     def add(self, value: object) -> None:
         """The value is followed by the project's objects in it, and by the fields of their classes."""
+        if hides_state(value):
+            raise CannotCarry("is a function with state in a cache, a closure or a default, which cannot be carried")
         if not (is_scalar(value) or is_code(value) or can_be_filled(value)):
             raise CannotCarry(f"is {describe(value)}, which cannot be carried")
         try:

@@ -1,6 +1,5 @@
 """The project's own modules, which of their names are variables, and where a dotted path leads."""
 
-import ast
 import functools
 import importlib
 import itertools
@@ -11,18 +10,15 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from . import source
-from .kinds import CONTAINERS, attributes, is_code, is_scalar
-
-root = "/app/"
+from .hidden import hides_state, state_in
+from .kinds import attributes, is_code, is_scalar
+from .source import is_as_written, module_of
 
 Namespace = dict[str, Any]
 
-# A class attribute that is made by one of these begins empty.
-EMPTY_MAKERS = ("Counter", "OrderedDict", "defaultdict", "deque", "dict", "list")
-
 _modules_of_build = 0
-# What each file's names stood for before the first user came.
-_at_first: dict[str, Namespace] | None = None
+# What each module's names stood for before the first user came, by the id of its namespace.
+_at_first: dict[int, Namespace] | None = None
 
 
 def note_start() -> None:
@@ -35,18 +31,7 @@ def note_first_user() -> None:
     global _at_first
     if _at_first is None:
         later = itertools.islice(sys.modules.values(), _modules_of_build, None)
-        _at_first = {it["__file__"]: dict(it) for it in _own([sys.modules["__main__"], *later])}
-
-
-def module_of(file: object) -> str | None:
-    """The first steps of the names in one of the project's files. main.py's have none."""
-    if not isinstance(file, str) or not file.endswith(".py"):
-        return None
-    path = os.path.normpath(os.path.join(root, file))
-    if not path.startswith(root):
-        return None
-    name = path[len(root) : -len(".py")].removesuffix("/__init__").replace("/", ".")
-    return "" if name == "main" else name
+        _at_first = {id(it): dict(it) for it in _own([sys.modules["__main__"], *later])}
 
 
 def dotted(*steps: str) -> str:
@@ -72,7 +57,7 @@ def is_own(cls: type) -> bool:
 
 @functools.cache
 def _class_source(cls: type) -> source.Source | None:
-    return next((source.read(it["__file__"]) for it in _own([sys.modules.get(cls.__module__)])), None)
+    return next((source.source_of(it["__file__"]) for it in _own([sys.modules.get(cls.__module__)])), None)
 
 
 def fields_of(cls: type) -> dict[str, bool]:
@@ -109,7 +94,7 @@ class Project:
         """New code may import a module only when it first needs it."""
         steps = path.split(".")
         for count in range(len(steps) - 1, 0, -1):
-            name, file = ".".join(steps[:count]), root + "/".join(steps[:count])
+            name, file = ".".join(steps[:count]), source.root + "/".join(steps[:count])
             if name != "main" and any(map(os.path.isfile, [f"{file}.py", f"{file}/__init__.py"])):
                 importlib.import_module(name)
                 return self._list_modules()
@@ -168,9 +153,10 @@ class Project:
         """All that may be state, and the names of the constants."""
         variables, constants = {}, []
         assigned_from_outside = self._assigned_from_outside()
+        assigned = {it for text in self.sources.values() for it in text.attributes}
         for module, namespace in self.modules.items():
             text = self.sources[module]
-            at_first = (_at_first or {}).get(namespace["__file__"], namespace)
+            at_first = (_at_first or {}).get(id(namespace), namespace)
             for name, value in list(namespace.items()):
                 path = dotted(module, name)
                 if name.startswith("__") and name.endswith("__") or isinstance(value, types.ModuleType):
@@ -181,12 +167,12 @@ class Project:
                 if name in text.rebound or path in assigned_from_outside or has_changed:
                     variables[path] = value
                 elif name in text.defined:
-                    variables.update(_changed_attributes(text, module, name, value))
+                    variables.update((dotted(module, it), held) for it, held in state_in(name, value, text, assigned))
                 elif name not in text.assigned and (name in text.imported or "*" in text.imported):
                     continue
-                elif is_scalar(value) or name.isupper() and _is_as_written(text.initial.get(name), value):
+                elif is_scalar(value) or name.isupper() and is_as_written(text.initial.get(name), value):
                     constants.append(path)
-                elif not is_code(value) or _encloses_state(value):
+                elif not is_code(value) or hides_state(value):
                     variables[path] = value
         return variables, constants
 
@@ -199,29 +185,3 @@ class Project:
                 others += [it for it in self.modules if it.rpartition(".")[2] == owner]
                 paths.update(dotted(it or "", name) for it in others)
         return paths
-
-
-def _is_as_written(initial: ast.expr | None, value: object) -> bool | None:
-    """None if it is not written out."""
-    try:
-        return bool(ast.literal_eval(initial) == value) if initial else None
-    except (ValueError, TypeError):
-        return None
-
-
-def _changed_attributes(text: source.Source, module: str, name: str, cls: object) -> Iterator[tuple[str, Any]]:
-    for attribute, value in vars(cls).items() if isinstance(cls, type) else ():
-        initial = text.initial.get(f"{name}.{attribute}")
-        is_container = isinstance(value, CONTAINERS)
-        if attribute.startswith("__") or isinstance(value, cls) or not (is_container or is_scalar(value)):  # type: ignore[arg-type]
-            continue
-        maker = ast.unparse(initial.func).rpartition(".")[2] if isinstance(initial, ast.Call) else None
-        if _is_as_written(initial, value) is False or maker in EMPTY_MAKERS and value:
-            yield dotted(module, name, attribute), value
-
-
-def _encloses_state(function: object) -> bool:
-    """Such as what `remember = make_memory()` is."""
-    if not isinstance(function, types.FunctionType) or module_of(function.__code__.co_filename) is None:
-        return False
-    return bool(function.__closure__)

@@ -1,8 +1,11 @@
-"""What the text of one of the project's files says about its names."""
+"""Which files are the project's own, and what the text of one says about its names."""
 
 import ast
 import functools
+import os
 from collections.abc import Iterable, Iterator
+
+root = "/app/"
 
 FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
 CONSTRUCTORS = ("__init__", "__post_init__")
@@ -12,7 +15,7 @@ class Source:
     """Reads statements only, since users wait for this, and expressions are most of a tree."""
 
     def __init__(self, path: str) -> None:
-        with open(path, "rb") as file:
+        with open(os.path.join(root, path), "rb") as file:
             text = file.read()
         self.serves_state = b"/.driftwood/" in text
         # Top-level names: what each import stands for, as a level, a module and a member.
@@ -27,6 +30,9 @@ class Source:
         self.initial: dict[str, ast.expr] = {}
         # Dotted names, by first line and own name.
         self.functions: dict[tuple[int, str], str] = {}
+        # The default arguments, likewise.
+        self.defaults: dict[tuple[int, str], list[ast.expr]] = {}
+        self.nonlocals: set[str] = set()
         # By class: its instances' attributes, and whether each instance has them from the start.
         self.fields: dict[str, dict[str, bool]] = {}
         self._read(ast.parse(text, path).body, (), False)
@@ -38,12 +44,15 @@ class Source:
                 line = min(it.lineno for it in [node, *node.decorator_list])
                 if isinstance(node, FUNCTIONS):
                     self.functions[line, node.name] = ".".join([*path, node.name])
+                    self.defaults[line, node.name] = [*node.args.defaults, *filter(None, node.args.kw_defaults)]
                 if not scope:
                     self.defined.add(node.name)
                 self._read(node.body, (*scope, node), False)
                 continue
             if isinstance(node, ast.Global):
                 self.rebound.update(node.names)
+            elif isinstance(node, ast.Nonlocal):
+                self.nonlocals.update(node.names)
             elif isinstance(node, (ast.Import, ast.ImportFrom)) and not scope:
                 level, module = getattr(node, "level", 0), getattr(node, "module", None) or ""
                 for it in node.names:
@@ -58,6 +67,8 @@ class Source:
     ) -> None:
         if isinstance(target, ast.Attribute):
             owner = getattr(target.value, "id", None) or getattr(target.value, "attr", "")
+            if not owner and getattr(getattr(target.value, "func", None), "id", "") != "type":
+                return
             self.attributes.add((owner, target.attr))
             classes = [at for at, it in enumerate(scope[:-1]) if isinstance(it, ast.ClassDef)]
             if owner == "self" and classes:
@@ -94,3 +105,27 @@ def _targets(node: ast.AST) -> Iterator[ast.AST]:
 
 
 read = functools.cache(Source)
+
+
+def module_of(file: object) -> str | None:
+    """The first steps of the names in one of the project's files. main.py's have none."""
+    if not isinstance(file, str) or not file.endswith(".py"):
+        return None
+    path = os.path.normpath(os.path.join(root, file))
+    # A module that a library has made up may name a file that is nowhere.
+    if not path.startswith(root) or path != file and not os.path.isfile(path):
+        return None
+    name = path[len(root) : -len(".py")].removesuffix("/__init__").replace("/", ".")
+    return "" if name == "main" else name
+
+
+def source_of(file: str) -> Source | None:
+    return None if module_of(file) is None else read(file)
+
+
+def is_as_written(initial: ast.expr | None, value: object) -> bool | None:
+    """None if it is not written out."""
+    try:
+        return bool(ast.literal_eval(initial) == value) if initial else None
+    except (ValueError, TypeError):
+        return None

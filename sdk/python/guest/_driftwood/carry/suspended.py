@@ -7,7 +7,8 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from .project import Project, dotted, module_of
+from .project import Project, dotted
+from .source import module_of
 
 FRAME_ATTRIBUTES = {
     types.CoroutineType: "cr_frame",
