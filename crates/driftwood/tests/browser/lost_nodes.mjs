@@ -22,6 +22,8 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
       kill(ours.name);
       await page.locator("#controllers").getByText(/As of \d+ s ago/).waitFor();
       const offer = page.locator("#problems").getByRole("link");
+      // The card and the problems are fetched apart, and either may be marked first.
+      await offer.first().waitFor();
       assert.deepEqual(await offer.allTextContents(), [`Try ${other.name}.`]);
       await screenshot(page, "controller-lost");
       await offer.click();
