@@ -117,6 +117,7 @@ function search(bytes, value, offset, encoding, isBackward) {
   let at = Math.trunc(+offset);
   if (Number.isNaN(at)) at = isBackward ? length : 0;
   else if (at < 0) at += length;
+  if (typeof value === "string" && value.length === 1 && value < "\x80" && encoding === undefined) value = value.charCodeAt(0);
   if (typeof value === "number") return isBackward ? (at < 0 ? -1 : lastIndexOfByte.call(bytes, value & 0xff, at)) : indexOfByte.call(bytes, value & 0xff, Math.max(at, 0));
 
   const converter = converterFor(encoding);
