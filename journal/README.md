@@ -18,7 +18,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
 - [One definition of a turn](turns.md), and [keeping and reading a history](history.md)
 - [No verdict by the clock](no-verdict-by-the-clock.md)
-- [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), [their memory](interpreters-memory.md) and [their CPU](cheaper-interpreters.md)
+- [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), [their memory](interpreters-memory.md), [their CPU](cheaper-interpreters.md) and [everyday work](loops-in-compiled-code.md)
 - [Stock networking for Go](go-networking.md), and [preempting goroutines](preempting-goroutines.md)
 - [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md), and [deploying a changed line](overlays.md)
 - Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [threads](python-threads.md), [TLS](python-asks-for-tls.md) and [time zones](python-time-zones.md)

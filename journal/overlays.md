@@ -41,7 +41,16 @@ The fast way was narrower than it looked.
 
 ## What it gave
 
-A changed line is built and deployed in 1 to 2.5 s, and adds about a megabyte to each disk. [The benchmark](../benchmarks/everyday/README.md) has the runs.
+Three edits of each template, at a load average of 200. [The benchmark](../benchmarks/everyday/README.md#a-changed-line) has each run.
+
+| | Python, before | After | TypeScript, before | After |
+|---|---|---|---|---|
+| Build and deploy, s | 17.0 to 22.5 | 2.2 to 3.0 | 9.0 to 11.8 | 1.7 to 2.5 |
+| An executor's disk, MB | 530 | 1.3 | 323 | 0.9 |
+| Its zygotes and workers, mean MB | 80 | 10 | 3 | 3 |
+| The store, mean MB | 331 | 1.4 | 196 | 1.0 |
+
+The figures after include a program's own checkpoint and memory. An earlier run of Python, on a calmer machine, took 1.0 to 1.7 s.
 
 ## What is left
 

@@ -18,19 +18,19 @@ def family(pid: int) -> list[int]:
 
 
 def footprint_mb(folder: Path, pids: list[int]) -> tuple[float, float]:
-    """On disk, with the nameless files that the processes hold; and in their private memory."""
+    """On disk, with the nameless files that the processes hold; and in the private memory of all but the first."""
     paths = [*folder.rglob("*"), *(it for pid in pids for it in Path(f"/proc/{pid}/fd").iterdir())]
     sizes = {}
     for path in paths:
         with contextlib.suppress(FileNotFoundError):
             if path.is_file() and (status := path.stat()):
                 sizes[status.st_dev, status.st_ino] = status.st_blocks * 512
-    rollups = [Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in pids]
+    rollups = [Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in pids[1:]]
     return sum(sizes.values()) / 1e6, sum(int(it.split("Pss_Anon:")[1].split()[0]) for it in rollups) * 1.024e-3
 
 
 def measure(binary: Path, language: str, folder: Path) -> list[list[float]]:
-    """For each edit: seconds to build and to deploy, and megabytes on an executor's disk, in its memory and in the store."""
+    """For each edit: seconds to build and to deploy, and megabytes on an executor's disk, in its children and in the store."""
 
     def timed(*arguments: str) -> float:
         began = time.monotonic()
@@ -77,7 +77,7 @@ def measure(binary: Path, language: str, folder: Path) -> list[list[float]]:
 
 
 def compare(binaries: list[Path], languages: list[str], work: Path) -> None:
-    print("| A changed line | Build, s | Deploy, s | An executor's disk, MB | Its memory, with a program | The store |")
+    print("| A changed line | Build, s | Deploy, s | An executor's disk, MB | Its zygotes and workers | The store |")
     print("|---" * 6 + "|")
     for language in languages:
         for number, binary in enumerate(binaries):
