@@ -2,6 +2,9 @@
 
 2027-01-10
 
+**The fleet carried 40,000 programs at 7.4 million events a second, but not with the default settings.** With those it [evicted healthy executors until it stood still](bugs/a-full-fleet-evicts-itself.md).
+With 5 s before an eviction, the typical event took 80 ms and the slowest 1% over 700, and a rack's programs were live 0.7 s after that timeout, or 2.4 s at worst. The aims of 50 ms and 1 s are missed.
+
 ## The questions
 
 The mission is 40,000 programs on 300 executors and 60 anchors, at 8 million events a second. The largest run so far had a fourteenth of that rate, and 34 programs to a link where the fleet has 2.2.
@@ -106,3 +109,65 @@ The second run had one anchor for each lab, so 22 programs to a link. It broke n
 
 The worst victims of that run went to heirs that lost up to 73% of their time. Two executors on such a machine were also evicted during the starts, with no fault of ours.
 One anchor carried 250,000 events a second, though at its usual load its eight threads already waited for a core longer than they ran.
+
+## The full size
+
+40,000 programs on 300 executors and 60 anchors, on the 256 machines above, three times from empty disks. The build was `5e3157e1` with the day's changes to the tick, to huge pages and to lenders, in the state that they had before they were merged.
+
+| Try | Settings | What happened |
+|---|---|---|
+| 1 | The defaults | All nodes started at once, and [four anchors never finished their handshakes](bugs/an-anchor-never-finishes-a-fleets-handshakes.md). To free them we cut three off from 200 executors, which were then emptied. At a quarter of the rate, 156 executors were evicted in 20 s. Users waited for 16 s or more, and under 30. |
+| 2 | The defaults. Executors started over 15 s | With nine labs running and the rest still starting, and no fault, [over 1,000 evictions in 100 s](bugs/a-full-fleet-evicts-itself.md). **All nine labs saw a stall of over 30 s, which breaks a promise.** |
+| 3 | The same with `--evict-after-ms 5000 --no-rebalance` | No wrong eviction. It reached the full load, and a rack of 20 executors with 2,666 programs was cut off. The tables are of this one. |
+
+**What was smaller than the mission:** the guest was the relay, and its heaps 2 to 6 MB for 50 to 200. The load was full for only about 30 s before the cut and 28 s after it, so not every program need have stored a checkpoint.
+Users and models were on their anchor's machine, without TLS. **Only 5 labs of 60 had verified their heaps when the time was up.** Those passed. The other 55 checked every event as it came and logged no breach, and their figures are from their logs of each second.
+Four executors' machines left no record. Nothing below is extrapolated.
+
+### Where the time goes
+
+| Phase, and what is counted | Half, s | 90% | Last | Limit | Machines | Computing | Sending | Disk | Waiting: for the host; for work |
+|---|---|---|---|---|---|---|---|---|---|
+| Starts, by lab, to about 3 s | 75 | 106 | 113 | 1.2 | Controllers | 33% | 13% | 0% | 18%; 36% |
+| | | | | | Executors | 22% | 8% | 1% | 19%; 49% |
+| First checkpoints | Not measured | | | | Store, during the starts | 15% | 15% | 7% | 17%; 46% |
+| Detection, by lost executor | 5.12 | 5.53 | 5.60 | 5.00 | | | | | A timeout |
+| Seal | 5.36 | 5.76 | 5.82 | 5.01 | Journal | 20% | 16% | 14% | 13%; 37% |
+| Commit | 5.44 | 5.80 | 5.87 | 5.02 | Controllers | 22% | 13% | 0% | 16%; 49% |
+| Restore, by heir, of 201 | 5.85 | 6.24 | 7.36 | 5.05 | Executors | 48% | 10% | 1% | 13%; 28% |
+| Restore, by program | 5.67 | 6.11 | 7.36 | 5.05 | | | | | |
+| Standbys again, by program, of 7,592 | 16 | 25 | Over 28 | 6 | Executors | 44% | 11% | 1% | 13%; 31% |
+| Calm, for 20 s | | | | | Executors | 44% | 10% | 1% | 15%; 29% |
+| | | | | | Anchors and labs | 37% | 30% | 0% | 13%; 20% |
+| | | | | | Journal | 21% | 17% | 13% | 16%; 34% |
+| | | | | | Controllers | 29% | 13% | 0% | 21%; 36% |
+
+The limits are counted as for the tenth, with 35 ms for a start. The machines' shares in the rows from the seal to the restore are all of the same 1.2 s.
+
+| An event, when calm at 7.44 million a second | Measured | Limit |
+|---|---|---|
+| The typical one, in a lab's median second | 80 ms | 7 ms, with round trips of 3 |
+| The slowest 1%, likewise | **721 ms** or more. The worst took 8.8 s | |
+| From the anchor's reading it until its output may leave, mean | 80 ms | |
+| Parts of that, on the median machine: a link's round trip; the wait for a core; for the journal | 23; 5; 13 ms | |
+| CPU, without the labs' and the tunnels' | About 85 µs: workers 32, executors 30, anchors 16, journal 4, the rest 1 | 27 µs |
+| The tunnels; the labs | 45 µs; 16 µs | |
+
+So an event costs what it did in the tenth. The journal and the metadata nodes had room, and the store was nearly idle.
+
+**Why the last were last:**
+
+| | Cause | How we know |
+|---|---|---|
+| Starts | Waiting for others | There were 350 a second, for 320 in the tenth, though ten times as many were asked for at once. Executors were half idle. We did not find what bounds them. Each is a command with a TLS handshake of its own, and controllers used two cores each. |
+| Detection | Not traced | The last came 0.6 s after the timeout. The leader does not count time in which it is late itself. |
+| Restore | Probably slower machines | The last four programs were on two heirs, and spent 0.8 to 1.8 s reading the log, where the median was 0.17. One heir's host took 25%, and the other left no record. |
+| The slowest events | Slower machines | 16 machines of 252 lost over 40% of their time. The two labs with the lowest rates were on such. The most loaded executor read 1.39 where the median read 0.49, and with `--no-rebalance` nothing moved. |
+| After the loss | More work on a slower machine, we think | The longest delay of any user grew from 9 s to **25 s** by the end, and was still growing. The highest load was 1.58. |
+
+## What stands in the way
+
+1. **Verdicts that the leader's own network can cause.** Nothing else matters at this size until that is mended. See [the bug](bugs/a-full-fleet-evicts-itself.md).
+2. **Dials that give up on a server which is busy with handshakes.** That is mended for [the metadata nodes](bugs/redials-keep-the-metadata-nodes-busy.md), and open for [anchors](bugs/an-anchor-never-finishes-a-fleets-handshakes.md).
+3. **The tail is the hosts'.** No machine that loses half its time can meet 50 ms, and a user cannot be moved off a slow anchor. The aim needs better machines to be tested at all.
+4. **CPU is three times its limit,** and three quarters of it is in workers and executors. In the tenth, the allocator had an eighth of an executor's own time.
