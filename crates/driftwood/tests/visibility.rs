@@ -176,24 +176,33 @@ fn a_live_program_is_inspected_and_replayed_across_a_failover_undisturbed() -> R
     load.finish().map(drop)
 }
 
+/// Runs `guest` until it traps, and returns what a replay prints before it does the same.
+fn replay_trap(cluster: &Cluster, name: &str, guest: &str) -> Result<Vec<u8>> {
+    let module = cluster.dir().join("traps.wasm");
+    std::fs::write(&module, wat::parse_str(guest)?)?;
+    cluster.deploy(&format!("name = 'traps'\nmodule = {module:?}"))?;
+    cluster.start("traps", name, &[])?;
+    wait::until("the trap", || Ok(cluster.program(name)?.state == "failed"))?;
+
+    let output =
+        cluster.command().args(["replay", name]).env("XDG_CACHE_HOME", cluster.dir()).output()?;
+    let complaint = String::from_utf8(output.stderr)?;
+    assert!(!output.status.success() && complaint.contains("stumble"), "{complaint}");
+    Ok(output.stdout)
+}
+
 #[test]
 fn a_trap_in_the_cluster_happens_again_in_a_replay() -> Result<()> {
     let cluster = Cluster::builder(DRIFTWOOD).executors(1).anchors(1).up()?;
-    let module = cluster.dir().join("traps.wasm");
-    std::fs::write(&module, wat::parse_str(TRAPS)?)?;
-    cluster.deploy(&format!("name = 'traps'\nmodule = {module:?}"))?;
-    cluster.start("traps", "d1", &[])?;
-    wait::until("the trap", || Ok(cluster.program("d1")?.state == "failed"))?;
+    let at_once = TRAPS.replace("200_000_000", "1");
+    assert_eq!(replay_trap(&cluster, "d0", &at_once)?, b"last words");
 
-    let output =
-        cluster.command().args(["replay", "d1"]).env("XDG_CACHE_HOME", cluster.dir()).output()?;
-    let complaint = String::from_utf8(output.stderr)?;
-    assert!(!output.status.success() && complaint.contains("stumble"), "{complaint}");
+    let printed = replay_trap(&cluster, "d1", TRAPS)?;
     // On a slow machine a checkpoint is stored during the loop, and the replay begins there.
     let inspection: Value = serde_json::from_str(&cluster.cli(&["inspect", "d1", "--json"])?)?;
     let layers = inspection["history"]["latest"]["checkpoint"]["layers"].as_array();
     let expected = if layers.context("no layers")?.is_empty() { "last words" } else { "" };
-    assert_eq!(output.stdout, expected.as_bytes());
+    assert_eq!(printed, expected.as_bytes());
     Ok(())
 }
 

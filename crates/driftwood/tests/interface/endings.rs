@@ -135,6 +135,19 @@ fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts
     Ok(())
 }
 
+/// Damages its journal in the middle of a failover. Returns the file, and what that held.
+pub fn make_diverge(cluster: &Cluster, name: &str) -> Result<(PathBuf, Vec<u8>)> {
+    let executors = cluster.names(Role::Executor)?;
+    let heir = cluster.halt_a_failover(name)?;
+    let files = files_under(&cluster.dir().join("embedded/journal"));
+    cluster.expect_damage(Damage::StateOf(name.into()));
+    let (file, intact) = damage_longest_record(&files)?;
+    cluster.kill(&heir)?;
+    executors.iter().try_for_each(|executor| cluster.restart(executor))?;
+    await_state(cluster, name, "diverged")?;
+    Ok((file, intact))
+}
+
 #[test]
 fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_repaired()
 -> Result<()> {
@@ -142,16 +155,8 @@ fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_
     let program = cluster.start("probe", "a", &[])?;
     let mut user = User::connect(&program, "anchor-0")?;
     assert_eq!(user.ask("count")?, "1");
-    let executors = cluster.names(Role::Executor)?;
-    let heir = cluster.halt_a_failover("a")?;
-
-    let files = files_under(&cluster.dir().join("embedded/journal"));
-    cluster.expect_damage(Damage::StateOf("a".into()));
-    let (file, intact) = damage_longest_record(&files)?;
-    cluster.kill(&heir)?;
-    executors.iter().try_for_each(|executor| cluster.restart(executor))?;
+    let (file, intact) = make_diverge(&cluster, "a")?;
     assert_eq!(user.close_code()?, 1011);
-    await_state(&cluster, "a", "diverged")?;
 
     std::fs::write(file, intact)?;
     cluster.cli(&["retry", "a"])?;

@@ -5,6 +5,7 @@ use driftwood_lab::{Cluster, wait};
 use serde_json::{Value, json};
 
 use crate::egress::{answer, key_of, request, server};
+use crate::endings::make_diverge;
 use crate::rig::{User, await_state, cluster, deploy, move_then_crash, refusal};
 
 pub fn json_of(cluster: &Cluster, args: &[&str]) -> Result<Value> {
@@ -71,6 +72,45 @@ fn a_hung_program_is_rewound_with_every_finished_turn_and_its_waiting_user_gets_
     assert!(told.contains("which the paused fork a-left-2 keeps"), "{told}");
     assert_eq!(user.close_code()?, 1011);
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "3");
+
+    // The fork that keeps its past can be read, and can itself go back.
+    cluster.remove("a")?;
+    let hung = json_of(&cluster, &["trace", "a-left-2"])?.as_array().unwrap().last().cloned();
+    let hung = hung.unwrap()["turn"].to_string();
+    let turn = json_of(&cluster, &["trace", "a-left-2", "--turn", &hung])?;
+    assert_eq!(turn[0]["input"], "spin 3600000");
+    cluster.cli(&["fork", "a-left-2", "--name", "b"])?;
+    cluster.cli(&["rewind", "a-left-2"])?;
+    for name in ["b", "a-left-2"] {
+        assert_eq!(visit(&cluster, name)?.ask("count")?, "3");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_diverged_program_is_rewound_to_a_chosen_turn_if_its_journal_can_be_read() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let program = cluster.start("probe", "a", &[])?;
+    let count = |user: &mut User| -> Result<_> {
+        user.send(&format!("count-after http://{address}/pay"))?;
+        let (socket, sent) = request(&listener)?;
+        answer(socket)?;
+        Ok((user.receive()?, key_of(&sent).to_owned()))
+    };
+    let mut user = User::connect(&program, "anchor-0")?;
+    count(&mut user)?;
+    let (_, left_key) = count(&mut user)?;
+    let left = last_turn(&cluster, "a")?;
+    let (file, intact) = make_diverge(&cluster, "a")?;
+    let before = ["rewind", "a", "--before", &left.to_string()];
+    assert!(refusal(&cluster, &before).contains("can only be forked"));
+
+    std::fs::write(file, intact)?;
+    assert!(refusal(&cluster, &["rewind", "a"]).contains(&format!("--before {left}")));
+    assert_eq!(json_of(&cluster, &before)?["effects"][0]["key"], left_key);
+    let (counted, key) = count(&mut User::connect(&program, "anchor-0")?)?;
+    assert!(counted == "2" && key != left_key && last_turn(&cluster, "a")? > left + 1);
     Ok(())
 }
 
@@ -141,6 +181,8 @@ fn a_history_leads_back_across_sleeps_and_two_upgrades_to_that_turns_own_code() 
     move_then_crash(&cluster, "a")?;
     assert_eq!(state("a")?, ["1", "2", "2"]);
     assert!(refusal(&cluster, &["rewind", "a", "--before", &turns[3]]).contains("behind"));
+    cluster.cli(&["fork", "a", "--name", "c", "--before", &turns[3]])?;
+    assert_eq!(state("c")?, ["2", "4", "4"]);
     cluster.cli(&["rewind", "a", "--before", &turns[0]])?;
     assert_eq!(state("a")?, ["1", "1", "1"]);
     Ok(())

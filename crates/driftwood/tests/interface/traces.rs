@@ -127,3 +127,33 @@ fn a_trace_agrees_with_users_and_servers_through_sleeps_an_upgrade_moves_kills_a
     copy.cli(&["rm", "a"])?;
     wait::until("its history to be deleted", || Ok(segments(&copy).is_empty()))
 }
+
+#[test]
+fn turns_after_a_lost_segment_can_be_read() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood"));
+    let cluster = cluster
+        .set("DRIFTWOOD_SLEEP_AFTER_MS", "300")
+        .set("DRIFTWOOD_STORE_ONLY_AFTER_MS", "300")
+        .up()?;
+    deploy(&cluster, "history.keep = '1d'")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let take_turn = |input: &str| {
+        User::connect(&program, "anchor-0")?.ask(input)?;
+        wait::until("a long sleep, and its records' copy", || {
+            let is_away = cluster.program("a")?.executor.is_none();
+            Ok(is_away && !segments(&cluster).is_empty())
+        })
+    };
+    take_turn("count")?;
+    segments(&cluster).iter().for_each(|it| _ = fs::remove_file(it));
+
+    let inputs = ["env FIRST", "env SECOND", "env THIRD"];
+    inputs.iter().try_for_each(|it| take_turn(it))?;
+    let messages = trace(&cluster, &[])?.into_iter().filter(|it| it["cause"] == "message");
+    let messages = Vec::from_iter(messages);
+    for (turn, input) in messages.iter().rev().zip(inputs.iter().rev()) {
+        assert_eq!(traced(&cluster, &turn["turn"])?[0], *input);
+    }
+    assert!(messages.len() >= inputs.len());
+    Ok(())
+}
