@@ -8,14 +8,17 @@
              and a fork before a turn must have that moment. The history must then come through a backup, and go with `rm`.
   retention  A history stays within `size`, and goes with `keep`.
   readings   How long it takes to list 10,000 turns, and to read the turns of a program that computes for so many minutes.
+  rewinds    How long it takes to rewind five programs at once, two of them hung.
 
 It exits with 1 at the first promise that is broken.
 """
 
 import argparse
+import contextlib
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from urllib.request import ProxyHandler, Request, build_opener
@@ -160,6 +163,36 @@ def readings(args: argparse.Namespace, folder: Path) -> None:
             began += time.time() - paused_at
 
 
+def rewinds(args: argparse.Namespace, folder: Path) -> None:
+    module = build(args.binary, "spinner")
+    with Cluster(args.binary, folder / "cluster", SLEEP_AFTER_MS=2000, CHECKPOINT_AFTER_MS=1000) as cluster:
+        cluster.deploy(module)
+        urls = {name: start_spinner(cluster, name) for name in "abcde"}
+
+        def rewind_once(name: str) -> float:
+            """Two of the five hang. Returns how long it took from the command to the program's next answer."""
+            url, before = urls[name], []
+            state = spin(url, "1")
+            if name in "ab":
+                with contextlib.suppress(TimeoutError):
+                    http.open(url, b"1e18", timeout=random.uniform(2, 8))
+            else:
+                spin(url, "1")
+                before = ["--before", cluster.json("trace", name)[-1]["turn"]]
+                time.sleep(random.uniform(0, 4))
+            began = time.time()
+            left = cluster.json("rewind", name, *before)["fork"]
+            require(spin(url, "-1") == state, f"{name} is not as it was")
+            took_s = time.time() - began
+            cluster.run("stop", left)
+            cluster.cli("rm", left)
+            return round(took_s, 1)
+
+        with ThreadPoolExecutor(len(urls)) as pool:
+            for _ in range(args.rounds):
+                print("seconds:", *pool.map(rewind_once, urls))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=lambda it: Path(it).resolve(), default="target/release/driftwood")
@@ -176,6 +209,9 @@ def main() -> None:
     it.add_argument("--minutes", type=float, nargs="+", default=[5.0], help="of computing, after each of which turns are read")
     it.add_argument("--read", type=int, default=12)
     it.set_defaults(check=readings)
+    it = checks.add_parser("rewinds")
+    it.add_argument("--rounds", type=int, default=16)
+    it.set_defaults(check=rewinds)
     args = parser.parse_args()
     random.seed(args.seed)
     (REPOSITORY / "target/history").mkdir(parents=True, exist_ok=True)

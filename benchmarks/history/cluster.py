@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -57,7 +58,9 @@ class Cluster:
         self.env = os.environ | {f"DRIFTWOOD_{name}": str(value) for name, value in variables.items()}
 
     def __enter__(self) -> "Cluster":
-        self.cli("up", "--detach", "--executors", 3, "--racks", 3, "--anchors", 1)
+        if (done := self.run("up", "--detach", "--executors", 3, "--racks", 3, "--anchors", 1)).returncode:
+            self.run("down")
+            sys.exit(done.stderr)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -86,6 +89,7 @@ class Cluster:
                 headers = {{ Authorization = "Bearer ${{secret.KEY}}" }}
                 resume = "last-event-id"
             """
+        text += "".join(re.findall(r"(?ms)^\[upgrade\].*?\n\n", module.with_name("driftwood.toml").read_text()))
         (manifest := self.folder / "app.toml").write_text(text)
         self.cli("deploy", manifest)
 

@@ -24,3 +24,6 @@
 ## What is left
 
 If a write to a user shares a step with Go's panic, the only moment is within that, and only `cp` reaches it. A turn that waits for a timer or a raw connection never ends.
+
+`[upgrade]` therefore abandons whatever a paused program has suspended, and the request for its state has `Driftwood-Paused: 1`, which the Go template heeds. A handler that answers 503 all the same still prevents the upgrade.
+Letting the old code's timers run until it is ready was considered, but a timer is the usual reason for the pause.

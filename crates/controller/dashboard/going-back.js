@@ -6,13 +6,13 @@ import { link } from "./turns.js";
 
 /** @typedef {{name: string, path: string, id: number, turn: number}} Moment */
 
-/** The form says which program it was drawn for, and the leader refuses if that is no longer the one with the name. @param {Moment} moment @returns {Element} */
-export function controls(moment) {
+/** The form says which program it was drawn for, and the leader refuses if that is no longer the one with the name. @param {Moment} moment @param {boolean} mayRewind @returns {Element} */
+export function controls(moment, mayRewind) {
   return h(
     "form",
     { "data-moment": JSON.stringify(moment) },
     h("button", { value: "fork" }, "Fork before this turn"),
-    h("button", { value: "rewind" }, "Rewind to before this turn"),
+    ...(mayRewind ? [h("button", { value: "rewind" }, "Rewind to before this turn")] : []),
   );
 }
 

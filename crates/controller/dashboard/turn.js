@@ -21,8 +21,8 @@ export function draw(name, path, id, number) {
   const [earlier, later] = [listed.find((it) => it.turn < number), listed.find((it) => it.turn > number)];
   const step = (/** @type {Turn} */ to, /** @type {string} */ text) => (to ? h("a", { href: link(name, { turn: to.turn }) }, text) : null);
   show(byId("turn-title"), `Turn ${number}`, h("nav", {}, h("a", { href: link(name) }, "All turns"), step(earlier, "Earlier"), step(later, "Later")));
-  const isKept = !around.isOld && listed.some((it) => it.turn === number && !it.left_behind);
-  show(byId("going-back"), isKept ? controls({ name, path, id, turn: number }) : null);
+  const kept = !around.isOld && listed.find((it) => it.turn === number);
+  show(byId("going-back"), kept ? controls({ name, path, id, turn: number }, !kept.left_behind) : null);
   if (!around.value && !around.error) return void byId("turn-body").replaceChildren();
 
   // Each reading is a replay and a line in the audit log, so a turn is read again only once it has finished.

@@ -19,7 +19,7 @@ func serveState(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Driftwood-State", "1")
 	switch {
-	case r.Method == http.MethodGet && busy:
+	case r.Method == http.MethodGet && busy && !(mode == "heeds-pauses" && r.Header.Get("Driftwood-Paused") == "1"):
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.Method == http.MethodGet:
 		if note := os.Getenv("NOTE_AT_END"); note != "" {

@@ -26,6 +26,8 @@ pub const LEGACY_BYTES_MAX: usize = 256 << 20;
 
 /// Marks an answer as a state handler's.
 pub const STATE_HEADER: &str = "driftwood-state";
+/// Tells a state handler that its program is paused, so that the work which it has will never end.
+pub const PAUSED_HEADER: &str = "Driftwood-Paused";
 
 /// What the operator has asked of a hand-over.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -177,11 +177,14 @@ func takeTurns(questions <-chan string, asker *websocket.Conn) {
 // With this, `driftwood upgrade` hands the conversation to new code, and users stay connected.
 func state(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Driftwood-State", "1")
-	if !oneAtATime.TryLock() {
+	mu.Lock()
+	defer mu.Unlock()
+	if oneAtATime.TryLock() {
+		defer oneAtATime.Unlock()
+	} else if r.Header.Get("Driftwood-Paused") == "" { // A paused program's turn would never end.
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	defer oneAtATime.Unlock()
 	if r.Method == http.MethodGet {
 		json.NewEncoder(w).Encode(conversation)
 	} else if err := json.NewDecoder(r.Body).Decode(&conversation); err != nil {

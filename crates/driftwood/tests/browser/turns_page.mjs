@@ -98,6 +98,9 @@ await withPage({ width: 1200, height: 900 }, async (page) => {
       await page.getByRole("button", { name: "Rewind to before this turn" }).click();
       await page.getByText(/^rewind a: done.* with 2 calls/).waitFor();
       await page.locator("#turns tr", { has: turnLink(last) }).getByText("left behind").waitFor();
+      await view(`&turn=${last}`);
+      await page.getByRole("button", { name: "Fork before this turn" }).waitFor();
+      await page.getByRole("button", { name: "Rewind to before this turn" }).waitFor({ state: "detached" });
     },
 
     async "a turn that is not kept says so, and shows no other"() {

@@ -197,3 +197,14 @@ fn a_paused_fork_that_has_failed_is_no_obstacle_to_releasing_an_app() -> Result<
     await_state(&cluster, "paused", "failed")?;
     cluster.cli(&["release", "--app", "probe"]).map(drop)
 }
+
+#[test]
+fn a_busy_handler_is_told_that_its_program_is_paused_and_can_give_its_state_all_the_same()
+-> Result<()> {
+    let be_busy = |user: &mut User| user.ask("busy yes").map(drop);
+    let (cluster, mut user) = with_a_paused_fork_after("env.STATE = 'heeds-pauses'", be_busy)?;
+    deploy(&cluster, "")?;
+    cluster.cli(&["upgrade", "paused", "--wait", "30"])?;
+    assert_eq!(user.ask("count")?, "2");
+    Ok(())
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use driftwood_http::{Body, Malformed, Response};
 use driftwood_protocol::dry_run::SURVEY_BYTES_MAX;
 use driftwood_protocol::plan::{BY_PLAN, PLAN_HEADER};
-use driftwood_protocol::upgrade::{STATE_BYTES_MAX, STATE_HEADER};
+use driftwood_protocol::upgrade::{PAUSED_HEADER, STATE_BYTES_MAX, STATE_HEADER};
 
 use crate::host::{Arrival, Key, STATE_PATH, final_head};
 use crate::record::Record;
@@ -36,6 +36,7 @@ impl Call {
     ) -> Self {
         let mut head = format!("{method} {STATE_PATH} HTTP/1.1\r\nHost: localhost\r\n");
         head.extend(plan.map(|plan| format!("{PLAN_HEADER}: {plan}\r\n")));
+        head.extend(recorder.is_paused.then(|| format!("{PAUSED_HEADER}: 1\r\n")));
         head.extend(body.map(|body| format!("Content-Length: {}\r\n", body.len())));
         head += "Connection: close\r\n\r\n";
         Self::begin(recorder, [head.as_bytes(), body.unwrap_or_default()].concat().into())

@@ -212,6 +212,8 @@ fn an_alarm_that_comes_due_in_an_upgrade_fires_in_whichever_code_goes_on() {
         guest.write(fd, ACCEPTED).unwrap();
         guest.close(fd);
     };
+    set(old, "past", r#"{"at": "2020-01-01T00:00:00Z", "path": "/"}"#);
+    assert_eq!(rings(old), ["past"]);
     set(old, "a", NINE);
     set(old, "hourly", HOURLY);
     Takeover::prepare(&mut new.program);
@@ -233,6 +235,10 @@ fn an_alarm_that_comes_due_in_an_upgrade_fires_in_whichever_code_goes_on() {
     assert_eq!(rings(new), ["a", "hourly"]);
     handover.call_off(&mut old.program);
     assert_eq!(rings(old), ["a", "hourly"]);
+
+    // A rewind of the new code must know of the old code's firing too.
+    new.program.look_out_for(None, 0);
+    assert_eq!(new.program.take_sighting().carried.firings.last.len(), 3);
 }
 
 /// That is how RFC 9112 says that a server should close.
