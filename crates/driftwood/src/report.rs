@@ -31,10 +31,14 @@ pub fn render(error: &anyhow::Error) -> String {
     let mut causes = Vec::new();
     let mut advice = String::new();
     for cause in error.chain().map(ToString::to_string) {
-        let mut lines = Vec::new();
+        let (mut lines, mut is_in_list) = (Vec::new(), false);
         for line in cause.lines() {
             match line.trim_start().strip_prefix("help: ") {
-                Some(help) => advice.extend(["\n  help: ", help]),
+                Some(help) => {
+                    advice.extend(["\n  help: ", help]);
+                    is_in_list = help.ends_with(':');
+                }
+                None if is_in_list && line.starts_with(' ') => advice.extend(["\n  ", line]),
                 None => lines.push(line),
             }
         }
@@ -52,6 +56,12 @@ mod tests {
     use anyhow::Context;
 
     use super::*;
+
+    #[test]
+    fn a_list_stays_under_the_advice_that_introduces_it() {
+        let text = render(&failure("it is well", "give one of:\n  --before 1\n  --before 2"));
+        assert_eq!(text, "error: it is well\n  help: give one of:\n    --before 1\n    --before 2");
+    }
 
     #[test]
     fn advice_comes_last_however_deep_it_was_given() {
