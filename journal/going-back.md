@@ -60,7 +60,8 @@ Stored rescues, with their cuts and pauses, replay as before.
 | `paused_rescue_begins_within_gos_panic…` | `a_fork_of_a_program_that_a_timer_has_killed_is_paused_before_the_panic_and_takes_new_code` |
 | `rescue_begins_in_the_middle…`, `rescue_is_refused_if_the_fatal_turn_computed…` | `a_failed_program_is_forked_from_before_its_last_turn_however_long_that_computes` |
 | `rescue_is_refused_once_checkpoints…` | `a_hung_program_is_rewound_with_every_finished_turn_and_its_waiting_user_gets_an_error` |
-| `rescue_is_refused_if_users_knocked…` | Input after an exit joins no turn. |
+| `rescue_is_refused_if_users_knocked…` | Input after an exit joins no turn. But its slow download and its fatal request are one turn, so a plain `fork` is rightly refused with choices. With `--before 4` the script holds. |
+| `rescue_drops_the_turns_since_a_raw…` | The fork has every turn, and exits when its raw connection breaks, as the guest is written to. With `--paused` the script holds, and so does `a_paused_fork_never_waits_for_room_on_its_parents_connections`. |
 | `rescue_sends_the_effect_that_was_refused` | A timer began that turn, so the fork is paused: `a_timers_turn_that_a_rewind_leaves_behind_runs_again_only_after_a_release`. |
 
 ## What is left

@@ -72,7 +72,7 @@ A debug build, on a machine with a load of about 100. The three templates took 3
 | Reading the last turn, and the slowest | 0.2 to 0.7 s, and 4.8 s |
 | A program's segments | 3, of 20 to 67 KB each |
 
-Not measured: the CPU of an event (the aim is under 5%), stalls, and listing 10,000 turns. For the first, run `benchmarks.cost` with and without `--history`.
+Later measurements are [at the end](#what-has-been-shown).
 
 ## What is left
 
@@ -82,3 +82,37 @@ Not measured: the CPU of an event (the aim is under 5%), stalls, and listing 10,
 - A fork's first point begins at its first checkpoint. A turn that it began before then is listed, and can be read only while recovery keeps its parent's past.
 - Turns from before a change of limits are listed under the new revision, back to the last checkpoint.
 - A segment is not read back, and is not scrubbed. Its loss shows when it is read, or at its point's next copy.
+- Reading the last turn replays up to 4 s of computing, if a sleep has just replaced the drafts with a checkpoint.
+- Rewinding a hung program replays seconds of its loop up to four times: two reviews, each of two lineages. Reading the loop's records, as for a diverged program, would save that.
+
+## What has been shown
+
+`benchmarks/history` is the rig. It ran a build with debug assertions, on embedded stores, on 22 cores with a load of 100 to 350, so its times are too long by up to several times.
+The three templates ran as `driftwood new` writes them, with only the manifest's address and a workspace changed. They have no tools. The OpenAI Agents SDK for Python and the Vercel AI SDK had one that calls a server and appends to a file.
+Each agent took 1,000 turns through ten kills of its executor in the middle of an answer, three of them with the controller, and through five moves, four upgrades, seven sleeps and five `cp`s. No anchor was killed.
+
+| `faults` | Calls, all listed rightly | Turns read, all alike byte for byte | Seconds to read the last, the median, the slowest | Forks, all right |
+|---|---|---|---|---|
+| Go | 1,000 | 101 | 3.1, 1.0, 7.2 | 12 |
+| Python | 1,000 | 101 | 5.2, 2.0, 17.7 | 12 |
+| TypeScript | 1,000 | 101 | 1.7, 0.9, 4.4 | 12 |
+| OpenAI Agents | 2,002 | 101 | 0.5, 2.2, 13.0 | 12 |
+| Vercel AI | 2,002 | 101 | 0.8, 5.9, **39.4** | 12 |
+| Go, on two cores of its own | 1,000 | 61 | 0.1, 0.6, 3.2 | 2 |
+
+The turns that were read are the 31 that had a fault, the last, and a random sample. Reading all would have taken hours of replay.
+
+| What was asked for | Evidence | Verdict |
+|---|---|---|
+| A trace agrees with users and the provider, and has no secret | The table above. The provider repeated the anchor's key in a header of every answer. | Shown for every listing, and a tenth of the bodies |
+| A fork before any turn has its heap and files, and sends nothing | The same runs: the first turn, the last, and ten others, half of them with a fault. Each fork was asked a question while it was held, and then released. | Shown for 60 turns |
+| Failed and hung agents come back, and `status` names a hung one | `interface/rewinds.rs`, and `known-issues/fixed/hung_agent_is_named_and_rewound.py`, which is the review's script with `rewind`. In `rewinds`, five were rewound at once, twelve times: 0.5 to 1.2 s for the well, and 1.7 to 17 s for the hung. The replay of the loop probably explains the review's two rounds of 32 s. | Holds |
+| A rewind is all or nothing, and repeats nothing | The simulation's `Rewinds`, and [a review](review-of-going-back.md#what-held). | Holds |
+| Listing 10,000 turns in 1 s, and reading a recent one in 2 | `readings`: 0.16 to 0.22 s, and 0.12 to 0.26 s. | Holds for light turns. Two agents above missed the second, under load |
+| No turn takes over 30 s, and a wait shows progress | `readings`, ten random turns of a program that only computes: at most 18 s after 12 minutes, and 29 s after 24. The percentage stood still for at most 9 s. | **Missed** once above, under load, and by design once a history is [thinned](#thinning) far enough |
+| Under 5% of an event's CPU | `benchmarks.cost workloads/one-executor.json 30 110 --programs 24 --heap-mb 5-15`, on b39d7478 with replicated stores and a checkpoint every 40 s. The two arms shared four cores. With and without `--history`: 322 and 312 µs, 327 and 338, 351 and 297. The guests' own part, which a history cannot change, differed as much: 124 and 124, 119 and 128, 133 and 116. Divided by that, it adds 3.2, 4.1 and 3.1%. | Likely, but the raw figures are too noisy to prove it |
+| Nothing added to a stall | The lab with 16 programs and three kills, three times in turn, on the same build and three cores. Victims' stalls had a median of 178 ms with it and 195 without, and the worst were 293 and 300. | Holds |
+| Within `size`, encrypted, in backups, gone with `rm` and age | `retention`: of 120 MB, 58 MiB stayed under a `size` of 64, and a `keep` of 30 s ended after 36. Each run of `faults` found no plain segment, read ten turns from a restored backup, and found no object after `rm`. | Holds |
+| Nothing in ZooKeeper for each turn | Turns are only in the journal and the store. Metadata nodes wrote 49 bytes an event against 33, since a checkpoint takes two commits. A program that sleeps after each turn pays that each time. | By design. A million were not run |
+| An outage or a loss stops no program, and no gap is shown as whole | [A review](review-of-history.md#what-held), the simulation's `Histories`, and `interface/traces.rs`. The rig found that a history of which nothing was left was listed as empty, with no gap. That is fixed. | Holds |
+| Roles, the audit log, text as text, a real browser | `controllers/teams.rs`, `interface/traces.rs` and `browser/turns_page.mjs`. | Holds |
