@@ -62,6 +62,10 @@ The old build's second run waited longest for the host's cores. The new build's 
 
 In two of the new build's runs, some user waited 2.8 and 4.6 s before any fault, where the old build's worst was 1.2 s. The cause was not traced. The executor that is to be lost shares six cores with the lab and the anchor, so the new build may have held turns back there.
 
+**They were later traced to the benchmark's first second.** Every user opens a conversation of 100 to 500 KB at the same moment, and [admission](admitting-turns.md) lets those turns in a few at a time. In a run at half the size, the six longest waits, of 1.4 to 3.1 s,
+were all for a first token in that second, on both executors. The benchmark now leaves its first 5 s out, and lists its longest waits.
+That run had four cores for the heir, which were 83% busy, and 16 victims. Its worst stall was 1.2 s, so **the aim of 0.8 s is still missed.**
+
 ## What is left
 
 Python's holes cost 5 ms, and each takes the lock on the module's file, which all of its workers share. In a small C program, 14 processes that each made 1,000 holes in one file took 9 ms of CPU and 100 ms of waiting. That is probably most of the 196 ms above.

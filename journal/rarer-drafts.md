@@ -79,3 +79,21 @@ That is 15% less CPU, where the aim was a third. The prototype had a tenth more 
 
 - **Reused buffers on standbys.** A draft in a file in memory is handed to a worker as it is. One in a reused buffer would have to be copied first, and a program may have 8 MB of them.
 - **Direct writes.** They leave holders' files out of the page cache, so an heir would read its victims' pages from the disk. `write_back.rs` therefore stays.
+
+## A tail of 100 ms, and pages on a second core
+
+A kill is noticed at once, so nothing hides its replay. Two things were changed, and the commit "Load a replay's newest pages on a second core" has a switch for each.
+
+- While a restore replays, another thread loads the 24 MB of pages that were written last, unless restores already have every core. It runs at a guest's priority, below the replay's.
+- A draft is due after 100 ms of running at most, and not 250. A lower `REPLAY_BUDGET` was not tried: it binds only where an heir has many victims, and those had the old pace already.
+
+The rig was that of the last section, with nine kills 9 s apart and no pauses, on eight quiet cores. Each row is one run, and cells are medians for the victim that came back last.
+
+| ms | Load | Replay | Victims' worst stall: median of nine; worst |
+|---|---|---|---|
+| b7b7bdf6 | 77 | 13 | 138; 172 |
+| 250 ms, with the second core | 49 | 102 | 172; 222 |
+| **100 ms, with the second core** | 48 | 86 | **144; 193** |
+
+So a kill costs about what it did: five of the nine were worse than the same kill of the old build, and four better. The second core was not timed alone. With 250 ms and without it, the earlier runs were 32% worse than the old build, and this one is 25%.
+A profile of the first 150 ms of 30 workers had no peak. Of 32 ms each, 11 were the guest, 7 the kernel's page faults, and 2 each decompression, installing pages and making holes.

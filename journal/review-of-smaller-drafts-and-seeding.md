@@ -32,6 +32,8 @@ Killing the drained executor itself stalled nobody, and the drain did wait for t
 **A move fails if the store has lost a layer that its destination lacks,** although the owner has it. The program runs on where it was, and the store is mended soon afterwards. The earlier build did the same for a destination
 that held nothing. It now also shows when the destination is a standby with no base. The cause was not traced.
 
+The last two [have since been fixed](bugs/three-gaps-of-standbys-with-no-base.md).
+
 ## What was not tried
 
 Layers of levels 1 to 3 were not mixed with new ones on real processes, for want of a binary that writes them. Nor were real agents, heaps over 200 MiB, full disks, cut networks or timing tested.

@@ -545,6 +545,7 @@ The independent reviews that found these were made by models.
 - [Workers starved behind their own I/O thread](workers-starved-behind-their-io-thread.md)
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
 - [A test's closed port took a connection](a-tests-closed-port-took-a-connection.md)
+- [Three gaps of standbys with no base](three-gaps-of-standbys-with-no-base.md)
 - [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)
 - [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)
 - [A sleeper's test took its checkpoint too early](a-sleepers-test-took-its-checkpoint-too-early.md)
