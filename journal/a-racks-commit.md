@@ -66,6 +66,9 @@ So the commit was not the trouble here. The new leader spent 0.6 to 0.9 s on rep
 A few batches took 40 to 180 ms each. Executors answer a restatement with a list of the long sleepers that they have files of, which its pacing does not count. Those lists now join anchors' in the queue that waits behind ticks.
 **That the lists were the cause is inferred,** from their size and the code, and the run was not repeated afterwards.
 
+**A later attempt to repeat it failed for want of cores.** With the same counts on ten cores, 9.6 were in use before the loss, 7.1 of them by the 300 idle executors. The leader was elected after 0.48 s, gave its verdicts at 4.0 s, and users waited 6.9 s.
+That fits a pause of the leader and the doubt that follows, but a starved leader proves nothing about the lists. So the aim of 0.8 s is unmeasured. On [real machines](losing-a-full-rack-again.md), with 80 executors and 2,700 programs, the verdict came 0.04 s after the election.
+
 ## Not tried
 
 - A lease that expires after 300 ms and not 500, if executors fell silent with the leader. The election is now most of the stall. Controllers in racks of their own avoid it, but a zone's loss does not.

@@ -62,3 +62,16 @@ In the second run's logs, the rack's 400 MB of newest parts took about 5 s, and 
 
 **The first whole standby comes later.** A program that has none no longer goes ahead of one that has, since that was the urgency. It matters only if the store is out too. To order the bases' queue by that is the next step.
 This rig shows no gain in the stall, since few of its programs were left without any standby. A full rack was not run, and neither was this rig with the store out.
+
+## With first bases first
+
+[Each program's first base now goes ahead of others' second](bugs/three-gaps-of-standbys-with-no-base.md). This is the same rig, once each, with rarer drafts.
+
+| Seconds from the first loss | `second:5` | `rack` |
+|---|---|---|
+| Two standbys that can take over | 12 | **7,** where the aim is 10 |
+| One whole standby | **22,** where it was 30, and 16 before the newest parts went first | 2 |
+| Two whole ones | 39 | 20 |
+| Worst stall | 0.56 | 0.56 |
+
+The first whole standby still comes 6 s later than it once did, as every program's newest parts go before any base. That is the design's own price. [A real rack](losing-a-full-rack-again.md) took far longer.

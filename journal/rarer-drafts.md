@@ -97,3 +97,20 @@ The rig was that of the last section, with nine kills 9 s apart and no pauses, o
 
 So a kill costs about what it did: five of the nine were worse than the same kill of the old build, and four better. The second core was not timed alone. With 250 ms and without it, the earlier runs were 32% worse than the old build, and this one is 25%.
 A profile of the first 150 ms of 30 workers had no peak. Of 32 ms each, 11 were the guest, 7 the kernel's page faults, and 2 each decompression, installing pages and making holes.
+
+**The price is in bytes, and their aims are missed.** These are `benchmarks.cost` on replicated stores, once each. The first two rows had other windows and counts, so they show only the direction.
+
+| For an event | Sent to standbys, KB | Written by holders, KB | CPU, µs |
+|---|---|---|---|
+| `sdk-agents`, before words and rarer drafts | 14.6 | 6.8 | Captures 160 |
+| With a tail of 250 ms | 5.3 | 5.1 | |
+| **With 100 ms:** 21 agents on seven cores, from 50 to 200 s | **7.1** | **3.4** | Captures **100** |
+| The aims | 3 | 1.7 | 55 |
+| `tool-loop-dense`: 60 harnesses of 5 to 25 MB on five cores, from 60 to 240 s | 10.6 | 13.1 | **168,** where it was 209 and the aim is 140: captures 49, general threads 74, background 31, store 14 |
+
+These agents' guests take 1,260 µs for an event, so 100 ms is a draft every 80 events. For 3 KB they would need one every several hundred, and a kill would then stall for 0.4 s or more.
+No pace meets both aims. What could is a second standby that gets merged drafts, as it once did, or references between layers. Reused buffers are still not built: they were worth a tenth of the state's CPU, and would leave 150 µs.
+
+**Where heirs share a machine, a rack's loss is still worse.** In `benchmarks/stall.py --cases rack`, eight executors share eight cores, and two are lost. The worst stall was 0.49 s with b7b7bdf6, and 0.70 s in the run after it with this build. An earlier run had 0.56.
+The slowest victims replayed for 150 to 310 ms, against 11 to 71. By reading, each of six heirs counts the same idle cores as its own, and so allows rare drafts and starts a second thread. A lower budget would not bind, since the cap already does.
+So the rule that no stall may get worse is not met on that rig. Heirs with cores of their own and a rack's 45 victims get the old pace by the formula.
