@@ -8,7 +8,6 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
 
 use super::feed::Feed;
-use super::held::Lane;
 use super::part::{Part, merged_label};
 use super::peer::Answer;
 use super::throttle::Need;
@@ -29,10 +28,9 @@ pub struct Seat<'a> {
 }
 
 impl Feed {
-    pub(super) async fn take_seat(&self, lane: Lane) -> Seat<'_> {
-        let work = if lane == Lane::Base { Work::Base } else { Work::Seed };
+    pub(super) async fn take_seat(&self, work: Work) -> Seat<'_> {
         self.holders.until_unhushed().await;
-        let _turn = self.gauge.peer.seeding[lane as usize].lock().await;
+        let _turn = self.gauge.peer.seeding[usize::from(work == Work::Base)].lock().await;
         Seat { ticket: self.holders.layers.scheduler.admit(work).await, _turn }
     }
 
