@@ -63,7 +63,7 @@ Such hosts probably also explain the last tenth of the standbys. That was not tr
 
 | Finding | What was done |
 |---|---|
-| **In run 1, 14 victims had no standby that could take over,** two minutes after their start. Owners sent first heaps in the order of asking, so other programs had two. Those 14 replayed from the journal, and a few heirs drew 55 MB/s each. Journal nodes sent ten times as much as in run 3, and the median victim waited 0.68 s for its own few entries, against 0.10 | Every program of an executor now gets one standby before any gets a second, for first heaps and newest parts as for bases. A unit test shows the order. **No rack was lost afterwards** |
+| **In run 1, 14 victims had no standby that could take over,** two minutes after their start. Owners sent first heaps in the order of asking, so other programs had two. Those 14 replayed from the journal, and a few heirs drew 55 MB/s each. Journal nodes sent ten times as much as in run 3, and the median victim waited 0.68 s for its own few entries, against 0.10 | The commit "Send a program's first heap to one standby before any program's second" orders first heaps and newest parts as bases are ordered. **It was taken back,** only because the simulation had not been run on it. Do that, and restore it |
 | In run 1 the survivors were cordoned while programs started, to fill the rack. The search for a standby then never meets a dozen flawless executors, so each log had 59 heirs | The later runs used `--cost`. A log still had 38 to 40 heirs, where twelve were meant. That makes 800 pairs of an heir and a log, each of which asks the metadata nodes |
 | **A new leader's head start does little.** It knows no position that is durable, so heirs load a draft and replay nothing: 69 ms were done ahead, against 174. Their first look at the log then comes after the commit | Nothing yet. An heir could replay all the chunks that it was forwarded, which are durable. It would have to discard a replica that has gone past the sealed end. We estimate a gain of 0.25 s |
 | **Twenty seals take 0.27 to 0.29 s, where one takes 0.07,** even in run 2, in which the journal was idle | Nothing yet. It is the largest part that is ours. Each seal makes five writes to the metadata, by reading, and they share one session. Time each of its round trips next |

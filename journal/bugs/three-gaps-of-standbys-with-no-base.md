@@ -19,7 +19,7 @@ So a drain on a busy fleet lasts as long as the first bases take, and so does th
 
 ## A program's first whole standby waited behind others' second
 
-Bases went in the order of asking. Now a feed is its program's *first* if all its standbys lack the same bulk and it is the earliest of them. No other feed takes a seat while a first one waits or sends.
+Bases went in the order of asking. Now a feed is its program's *first* if all its standbys lack the base and it is the earliest of them. No other base takes a seat while a first one waits or sends.
 Feeds look again four times a second, since a second loss makes firsts of feeds that are already in the queue.
 
 A lower pace for second bases was not built. They would keep the seats and the connections' turns, and their slow pieces would use up the allowance that both share.
@@ -28,5 +28,5 @@ A lower pace for second bases was not built. They would keep the seats and the c
 
 An independent reader compared them with their earlier forms.
 
-- `drafts_pass_other_programs_heaps` is as strict about drafts as the test that it replaced. But that one also held a program with no other standby to going first, and that half was dropped with the mechanism. It was a real loss, as [a full rack](../losing-a-full-rack-again.md) then showed. Two tests in `holder/tests/seeding.rs` hold it again.
+- `drafts_pass_other_programs_heaps` is as strict about drafts as the test that it replaced. But that one also held a program with no other standby to going first, and that half was dropped with the mechanism. It was a real loss, as [a full rack](../losing-a-full-rack-again.md) then showed. A test in `holder/tests/seeding.rs` holds it again for bases. For heaps that are not stored yet, it is still missing.
 - `a_long_sleeper_has_no_holder_pins_no_log_and_outlives_every_node` only gained spare room on its executors. It needs that now that `status` is not green while the store may have a sleeper's only copy. Every assertion is unchanged.
