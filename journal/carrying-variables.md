@@ -57,6 +57,20 @@ The proposed section must not lose anything. "Drop what cannot be carried" would
 what it holds and has suspended then is what it makes for itself. At first a part of an object was proposed for `keep` unless the new code's held something too. On LangGraph that proposed `model.completions.client._options`,
 which is made on the first call. Now the new code must have the same container, empty.
 
+## Measured
+
+`benchmarks/upgrades` starts agents with no handlers and no section, each with a user on an open socket and three turns behind it. One in twenty awaits an approval. It pastes what the dry run prints, rolls the apps, and kills
+the fullest executor when a fifth have the new code. The model answers with a digest of all that it was sent, which each user checks against its own record.
+
+These are single runs of a test build with two executors, on 22 cores that other work kept at a load of 400. So they show that it is right, and say little of its speed.
+
+| Agents | Dry run | All but the waiting had the new code after | The waiting, after their turn | Conversations and sockets kept |
+|---|---|---|---|---|
+| 60 in Python: the template, LangGraph, and OpenAI's Agents SDK behind FastAPI | 26 s | 35 s | 2 s | All |
+| 40 in TypeScript: LangGraph, and Vercel's AI SDK behind Express and `ws` | 24 s | 41 s | 1 s | All |
+
+**The aim of 1,000 in each language within two minutes has not been measured.** A run of 1,000 was stopped while its agents were starting, when the disk had 9 GB left. The Python run's cluster took 5 GB, of which 1.4 GB were its executors' modules.
+
 ## What is left
 
 - A program whose old code has handlers needs them in the new code too.
