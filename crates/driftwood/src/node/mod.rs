@@ -7,6 +7,7 @@ pub mod controller;
 pub mod executor;
 pub mod flags;
 pub mod heap;
+mod huge_pages;
 mod journal;
 mod machine;
 pub mod membership;
@@ -108,6 +109,9 @@ impl Args {
             | Launcher::Reload(_)
             | Launcher::Worker(_)
             | Launcher::Compiler => {}
+        }
+        if matches!(self.launcher, Launcher::Anchor(_) | Launcher::Executor(_)) {
+            huge_pages::collapse_own_code();
         }
         match self.launcher {
             Launcher::Reload(args) => args.run(),
