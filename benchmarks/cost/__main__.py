@@ -1,6 +1,6 @@
-"""Plays a workload without its faults, and prints what one event costs between two moments of the run.
+"""Plays a workload without its faults, and prints what one event costs between each two moments of the run.
 
-    python3 -m benchmarks.cost workloads/tool-loop-dense.json 100 280 [--native] [FLAG OF driftwood-lab run]...
+    python3 -m benchmarks.cost workloads/tool-loop-dense.json 100 280 [LATER_S]... [--native] [FLAG OF driftwood-lab run]...
 
 A cluster has replicated stores. Begin once first checkpoints are stored, and cover the three minutes between two.
 For 0.3.0, add `--driftwood ITS_BINARY --module ITS_HARNESS.wasm`.
@@ -36,8 +36,8 @@ Report = dict[str, Any]
 
 def play(
     arguments: argparse.Namespace, flags: list[str], folder: Path
-) -> tuple[Report, Reading, Reading]:
-    """Returns the lab's report, and the counters at each end of the window."""
+) -> tuple[Report, list[Reading]]:
+    """Returns the lab's report, and the counters at each moment."""
     command = [
         arguments.binaries / "driftwood-lab",
         "run",
@@ -48,7 +48,7 @@ def play(
     ]
     command += [
         "--duration",
-        str(arguments.until_s + 1),
+        str(arguments.until_s[-1] + 1),
         "--native" if arguments.native else "--replicated",
     ]
     report, log = folder / "report", folder / "log"
@@ -73,7 +73,7 @@ def play(
             sys.exit(f"no cluster is in {folder}: that lab does not know DRIFTWOOD_LAB_DIR")
         first = read_until(counters, began + arguments.from_s)
         meanwhile = subprocess.Popen(arguments.meanwhile, shell=True)
-        last = read_until(counters, began + arguments.until_s)
+        later = [read_until(counters, began + it) for it in arguments.until_s]
         meanwhile.wait()
         lab.wait()
     finally:
@@ -81,7 +81,7 @@ def play(
         lab.wait()
     if not report.read_text():
         sys.exit(log.read_text()[-SHOWN_LOG_CHARACTERS:])
-    return json.loads(report.read_text()), first, last
+    return json.loads(report.read_text()), [first, *later]
 
 
 def nodes(folder: Path) -> list[dict[str, Any]]:
@@ -158,7 +158,7 @@ def main() -> None:
     )
     parser.add_argument("workload", type=Path)
     parser.add_argument("from_s", type=int)
-    parser.add_argument("until_s", type=int)
+    parser.add_argument("until_s", type=int, nargs="+")
     parser.add_argument(
         "--native", action="store_true", help="run the harnesses as plain processes"
     )
@@ -174,8 +174,9 @@ def main() -> None:
     arguments, flags = parser.parse_known_args()
     arguments.dir.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(dir=arguments.dir.resolve()) as folder:
-        report, first, last = play(arguments, flags, Path(folder))
-    show(report, first, last)
+        report, readings = play(arguments, flags, Path(folder))
+    for first, last in pairwise(readings):
+        show(report, first, last)
     sys.exit(not report["passed"])
 
 
