@@ -309,6 +309,8 @@ impl Clip for Event {
 pub struct Status {
     /// How many commands it has taken in.
     pub commands: u64,
+    /// Whether more were on their way to it. Its [handle](crate::Worker) fills this in.
+    pub is_behind: bool,
     /// What its guest is doing.
     pub activity: Activity,
     /// Whether it is copying, compressing or loading pages beside the guest.

@@ -374,7 +374,10 @@ impl Incarnation {
                     live.computation.handle_frame(stream, &frame);
                 }
                 self.usage.opened += u64::from(matches!(frame, Frame::Open(_)));
-                self.asked = self.asked.max(Some(urgency));
+                // An acknowledgement must not hurry the answer to events that came with it.
+                if !matches!(frame, Frame::Ack(_)) {
+                    self.asked = self.asked.max(Some(urgency));
+                }
                 self.handle_work(now);
                 self.actions.push_back(Action::Command(Command::Frame(stream, frame)));
             }
