@@ -14,10 +14,11 @@ use driftwood_protocol::{ProgramId, StreamId};
 const PACES: [Pace; 4] = [Pace::AT_ONCE, Pace::every_ms(4), Pace::every_ms(8), Pace::SLOWEST];
 const SLOWEST: usize = PACES.len() - 1;
 
-/// Above this load the tick grows. So a short tick never makes an executor look too busy to take programs.
-const BUSY_LOAD: f64 = SPARE_LOAD - 0.15;
+/// Above this load, at which 70% of the cores are in use, the tick grows. A short one would save no time there,
+/// and must not make an executor look too busy to take programs.
+const BUSY_LOAD: f64 = SPARE_LOAD - 0.25;
 /// Below this it shrinks. One step seldom costs the difference.
-const CALM_LOAD: f64 = 0.5;
+const CALM_LOAD: f64 = 0.38;
 /// About how long the load takes to show what a step has saved.
 const SETTLING: Duration = Duration::from_millis(700);
 /// How long the load must be calm before the tick shrinks. That doubles each time that shrinking was a mistake.
@@ -67,9 +68,10 @@ impl Pacer {
         *turns = turns.saturating_add(is_turn.into());
     }
 
-    /// Call it a few times a second at least.
-    pub fn handle_pressure(&mut self, now: Duration, pressure: Pressure) {
-        let (load, held_for) = (pressure.load.ratio(), now - self.stepped_at);
+    /// Call it a few times a second at least. Executors that share cores each have a low load of their own, so
+    /// the tick also follows the [`shared_load`](crate::pressure::PressureGauge::shared_load).
+    pub fn handle_pressure(&mut self, now: Duration, pressure: Pressure, shared_load: f64) {
+        let (load, held_for) = (pressure.load.ratio().max(shared_load), now - self.stepped_at);
         if self.is_on_trial && held_for > REGRET_WITHIN {
             (self.is_on_trial, self.patience) = (false, PATIENCE_MIN.max(self.patience / 2));
         }
@@ -124,11 +126,13 @@ mod tests {
         pacer: Pacer,
         now: Duration,
         load: f64,
+        /// How many executors make that load between them.
+        sharers: u64,
     }
 
     impl Plant {
         fn new(always_gathers: bool) -> Self {
-            Self { pacer: Pacer::new(always_gathers), now: Duration::ZERO, load: 0.0 }
+            Self { pacer: Pacer::new(always_gathers), now: Duration::ZERO, load: 0.0, sharers: 1 }
         }
 
         /// Takes the load that each step would settle at, and returns the step.
@@ -141,8 +145,9 @@ mod tests {
                 reason = "it is small"
             )]
             let demand_millicores = (self.load * 1e3) as u64;
-            let load = Load { demand_millicores, supply_millicores: 1_000 };
-            self.pacer.handle_pressure(self.now, Pressure { load, ..Pressure::default() });
+            let load = Load { demand_millicores, supply_millicores: 1_000 * self.sharers };
+            let pressure = Pressure { load, ..Pressure::default() };
+            self.pacer.handle_pressure(self.now, pressure, self.load.min(SPARE_LOAD));
             self.pacer.step
         }
 
@@ -163,12 +168,12 @@ mod tests {
     #[test]
     fn the_tick_is_short_with_room_to_spare_and_long_near_the_limit_and_comes_back() {
         let mut plant = Plant::new(true);
-        assert!(plant.play(10, costing(0.4)).iter().all(|step| *step == 0));
+        assert!(plant.play(10, costing(0.35)).iter().all(|step| *step == 0));
         assert_eq!(plant.pacer.pace(), Pace::AT_ONCE);
         plant.play(1, costing(1.2));
         assert_eq!(plant.pacer.pace(), Pace::SLOWEST);
         assert_eq!(changes(&plant.play(100, costing(0.75))), 0);
-        plant.play(6, costing(0.3));
+        plant.play(7, costing(0.25));
         assert_eq!(plant.pacer.pace(), Pace::AT_ONCE);
     }
 
@@ -184,18 +189,27 @@ mod tests {
 
     #[test]
     fn a_step_that_costs_more_than_there_is_room_for_is_tried_ever_more_seldom() {
-        let (mut plant, loads) = (Plant::new(true), [0.95, 0.5, 0.45, 0.4]);
+        let (mut plant, loads) = (Plant::new(true), [0.95, 0.37, 0.33, 0.3]);
         plant.play(200, loads);
         let steps = plant.play(600, loads);
         assert!(changes(&steps) <= 20, "{steps:?}");
         assert!(steps.iter().filter(|step| **step == 0).count() * 50 < steps.len());
     }
 
+    /// The loads are those of three executors with 133 Go agents each, on 32 cores.
+    #[test]
+    fn executors_that_fill_a_machine_between_them_get_the_longest_tick_and_keep_it() {
+        let (mut plant, loads) =
+            (Plant { sharers: 3, ..Plant::new(true) }, [0.66, 0.64, 0.6, 0.47]);
+        plant.play(5, loads);
+        assert!(plant.play(100, loads).iter().all(|step| *step == SLOWEST));
+    }
+
     #[test]
     fn a_slow_journal_gets_as_few_entries_as_can_be() {
         let mut pacer = Pacer::new(true);
         let shortage = Some(Shortage::Journal);
-        pacer.handle_pressure(SAMPLE, Pressure { shortage, ..Pressure::default() });
+        pacer.handle_pressure(SAMPLE, Pressure { shortage, ..Pressure::default() }, 0.0);
         assert_eq!(pacer.pace(), Pace::SLOWEST);
     }
 

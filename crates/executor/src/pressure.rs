@@ -108,6 +108,12 @@ impl PressureGauge {
         self.free_cores().min(supply_millicores.saturating_sub(demand_millicores) as f64 / 1e3)
     }
 
+    /// The load, if every process on these cores were counted, and nobody waited.
+    pub fn shared_load(&self) -> f64 {
+        let allowed = self.last.map_or(0.0, |(_, it)| it.cpu.allowed_millicores as f64 / 1e3);
+        if allowed > 0.0 { FACTOR_WITHOUT_WAIT * (1.0 - self.free_cores() / allowed) } else { 0.0 }
+    }
+
     fn free_cores(&self) -> f64 {
         let allowed = self.last.map_or(0.0, |(_, it)| it.cpu.allowed_millicores as f64 / 1e3);
         let Rates { used, idle, of_quota, .. } = self.rates;
@@ -260,6 +266,19 @@ mod tests {
             machine.gauge.idle_cores().round()
         };
         assert_eq!([3.0, 1.0, 0.0].map(idle_cores), [3.0, 1.0, 0.0]);
+    }
+
+    #[test]
+    fn the_shared_load_is_the_same_whoever_uses_the_cores() {
+        let shared_load = |used, idle| {
+            let mut machine = Machine::new(SECOND);
+            machine.play(Scene { idle, ..alone(used, 0.0) }, 10 * SECOND);
+            (machine.gauge.shared_load() * 10.0).round()
+        };
+        assert_eq!(
+            [shared_load(3.0, 1.0), shared_load(1.0, 1.0), shared_load(1.0, 3.0)],
+            [6.0, 6.0, 2.0]
+        );
     }
 
     #[test]

@@ -76,6 +76,11 @@ impl Sampler {
         });
     }
 
+    /// See [`PressureGauge::shared_load`].
+    pub fn shared_load(&self) -> f64 {
+        self.reported.shared_load()
+    }
+
     /// A shortage that the admission keeps in check shows only there.
     pub fn report(&mut self, ports: &Ports) -> (Pressure, Queue) {
         let (unmet, shortage, queue) =

@@ -339,7 +339,7 @@ impl Supervisor {
         (vitals.pressure, vitals.queue) = self.sampler.report(&self.ports);
         self.holders.handle_load(vitals.pressure.load);
         let pressure = self.ports.platform.pretended_pressure().unwrap_or(vitals.pressure);
-        self.ports.log.set_pace(self.ports.links.follow(now, pressure));
+        self.ports.log.set_pace(self.ports.links.follow(now, pressure, self.sampler.shared_load()));
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);
