@@ -1,5 +1,7 @@
 # A tick that follows the load
 
+*The pacer [has since](bugs/the-tick-stayed-short-on-a-full-machine.md) got lower thresholds, and counts other processes. [The final figures](the-event-path-against-b7b7bdf6.md) have the other ticks.*
+
 **The problem.** Events [gathered](gathering-events.md) for 12 ms however idle the cores were. That was 11 ms of delay at the median, where a native process adds 0.1.
 
 **The method.** The commit *Try ticks of any length, precise alarms and reads at the tick, behind switches* has every variant, the notes that each node took, and the script.

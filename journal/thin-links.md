@@ -26,4 +26,4 @@ Give anchors a core for each 40,000 events a second, and prefer few busy ones to
 **Not measured:** 300 executors, since 40 filled the six cores that there were, and TLS on the links.
 
 **A limit that this showed.** Those 40 executors each read a load of 0.015 on a machine that was full, because each had only two guests to wait. So they would keep their short delay's higher cost,
-and there it gave a median of 30 ms against 9. Executors that share cores with many others, and have few programs each, do not lengthen their ticks.
+and there it gave a median of 30 ms against 9. Executors that share cores with many others, and have few programs each, did not lengthen their ticks. [They now do.](bugs/the-tick-stayed-short-on-a-full-machine.md)

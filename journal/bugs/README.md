@@ -550,3 +550,4 @@ The independent reviews that found these were made by models.
 - [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)
 - [A sleeper's test took its checkpoint too early](a-sleepers-test-took-its-checkpoint-too-early.md)
 - [The waiting message of a resuming user who left was lost](waiting-message-of-a-resuming-user-who-left-was-lost.md)
+- [The tick stayed short on a full machine](the-tick-stayed-short-on-a-full-machine.md)
