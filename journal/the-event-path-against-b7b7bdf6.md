@@ -40,7 +40,7 @@ Some uploads went on after 40 s, in the old build's last two runs at density and
 The window of `tool-loop-dense` has every program's first checkpoint, so it overstates a long run. The new build's third run stored none in its window, and we do not know why.
 
 **Restate's line for 16 streams was lost** from these runs' output. On another day it had a p99 of 11, 19 and 11 ms, at 1,216 to 1,317 µs. By those the p99 is two thirds of Restate's, and not half.
-We ran both again on four cores of an overloaded machine, whose disk was busy. Driftwood had 7.8/30 and 6.2/24 ms at 781 and 765 µs, and Restate 6.1/21 and 4.6/17 at 857 and 790. So **with a busy disk Restate is ahead,** with one copy to sync against three on that one disk.
+We ran both again on four cores of an overloaded machine, whose disk was busy. Driftwood had 7.8/30, 6.2/24 and 7.9/82 ms at 744 to 781 µs, and Restate 6.1/21, 4.6/17 and 8.7/48 at 743 to 857. So **there Restate had the lower p99,** with one copy to sync against three on that one disk.
 
 ## What stands in the way
 
