@@ -267,6 +267,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Upgrades and forks
 
+- [A late answer to a rewind named no call](a-late-answer-to-a-rewind-named-no-call.md)
 - [A history of which nothing was left showed no gap](an-empty-history-showed-no-gap.md)
 - [A rewind lost an alarm that had been cancelled](a-rewind-lost-a-cancelled-alarm.md)
 - [The fork that a rewind left of a hung program had no way back](the-fork-left-of-a-hung-program-had-no-way-back.md)

@@ -88,13 +88,15 @@ impl Cluster {
         Err(Pending.because(why))
     }
 
-    /// The calls are known for as long as its history names the moment.
+    /// The calls are listed for as long as its history names the moment, and are then only counted.
     pub(super) fn rewound(&self, id: ProgramId) -> Result<Rewound, Refusal> {
         let Program { spec, record, .. } = self.surviving(id)?;
-        let (fork, turns) =
-            record.rewound.as_ref().map(|it| (it.fork.clone(), it.turns)).unwrap_or_default();
-        let Rescue { effects, unlisted_effects, is_before_upgrade: before_upgrade, .. } =
-            record.history.parent().and_then(Parent::last_rescue).cloned().unwrap_or_default();
+        let last = record.rewound.as_ref();
+        let last = last.map(|it| (it.fork.clone(), it.turns, it.effects, it.is_before_upgrade));
+        let (fork, turns, count, before_upgrade) = last.unwrap_or_default();
+        let rescue = record.history.parent().and_then(Parent::last_rescue);
+        let effects = rescue.map(|it| it.effects.clone()).unwrap_or_default();
+        let unlisted_effects = count.saturating_sub(effects.len() as u64);
         let children =
             self.families.children(id).filter_map(|(_, child)| self.fleet.program(child));
         let children = children.map(|it| it.spec.name.clone()).collect();
@@ -133,8 +135,15 @@ impl Cluster {
 
         let (kept, fork) = self.keep_what_is_left(id, &period, found, by)?;
         let (request, clock) = (how.request.clone().unwrap_or_default(), self.sleep_clock());
-        let rewound =
-            LastRewind { request, fork, turns: found.turns, at_ms: self.now_ms(), resumes };
+        let rewound = LastRewind {
+            request,
+            fork,
+            turns: found.turns,
+            at_ms: self.now_ms(),
+            resumes,
+            effects: found.unlisted_effects.saturating_add(found.effects.len() as u64),
+            is_before_upgrade: period.is_old_code,
+        };
         self.close_history(id, found.turns.map(|it| it.first));
         self.abandon_replica(id);
         self.sleeper_copies.handle_wake(id);

@@ -396,6 +396,11 @@ pub struct LastRewind {
     /// Whether it is paused only until a rollback has replaced its code, and need not be held after that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub resumes: bool,
+    /// How many calls it has left behind. The history lists them only until its first checkpoints.
+    #[serde(default)]
+    pub effects: u64,
+    #[serde(default)]
+    pub is_before_upgrade: bool,
 }
 
 impl ProgramRecord {

@@ -49,6 +49,17 @@ fn a_failed_program_comes_back_under_its_id_and_a_repeat_does_nothing_more() {
 }
 
 #[test]
+fn a_repeat_that_comes_after_the_first_checkpoints_still_counts_the_calls() {
+    let mut world = World::with_programs(2, 2, 1);
+    find(&mut world, Ok(Found { unlisted_effects: 3, ..Found::default() }));
+    assert_eq!(rewound(&mut world, None).unlisted_effects, 3);
+    (1..=3).for_each(|serial| _ = world.checkpoint("p0", &[serial]));
+    world.pass(secs(1));
+    assert_eq!(world.inspect("p0").history.parent(), None);
+    assert_eq!(rewound(&mut world, None).unlisted_effects, 3);
+}
+
+#[test]
 fn a_rewind_that_is_refused_does_not_stop_its_program() {
     let mut world = World::with_programs(2, 2, 1);
     let choices = vec![(TurnNumber(7), "was finished".into())];
