@@ -81,6 +81,8 @@ pub enum Command {
     Hold(Hold),
     /// From now on, new turns wait for leave. It comes before any `Frame`, and whenever it changes.
     Admission(Asking),
+    /// Whether its app goes first when cores are short, since another uses more than its share of them.
+    Preferred(bool),
     /// The answer to [`Event::Waiting`].
     LetIn,
     /// End replay. The guest's clock goes on from where its last live incarnation's stopped.

@@ -44,6 +44,8 @@ const RETRY_WITHIN: Duration = RETRY_AFTER.saturating_mul(2);
 const BACKLOG_HORIZON: Duration = Duration::from_secs(60);
 /// A shortage is named for so long after it last held a turn back.
 const SHORTAGE_LASTS: Duration = Duration::from_secs(5);
+/// An app counts as heavy for so long after it last used more than its share.
+const HEAVY_FOR: Duration = Duration::from_secs(2);
 /// What is known of an app's turns outlasts its last one by so long.
 const APP_KEPT_FOR: Duration = Duration::from_mins(10);
 
@@ -84,6 +86,7 @@ struct App {
     limit: Option<u32>,
     appetite: Appetite,
     seen_at: Duration,
+    heavy_until: Duration,
 }
 
 /// Times are the machine's uptime.
@@ -218,6 +221,14 @@ impl Admission {
             self.asks_until = now + ASKING_LASTS;
         }
         self.admit(now);
+        let heavy = self.apps.values_mut().filter(|it| self.room.is_crowded_by(&it.appetite));
+        heavy.for_each(|it| it.heavy_until = now + HEAVY_FOR);
+    }
+
+    /// The apps that use more than their share of cores that are short. All others' guests should go first.
+    pub fn heavy_apps(&self, now: Duration) -> BTreeSet<Arc<str>> {
+        let heavy = self.apps.iter().filter(|(_, it)| now < it.heavy_until);
+        heavy.map(|(name, _)| name.clone()).collect()
     }
 
     pub fn poll_admitted(&mut self) -> Option<Admitted> {
@@ -269,7 +280,11 @@ impl Admission {
     fn admit(&mut self, now: Duration) {
         while let Some(program) = self.next(now) {
             let seat = self.vacate(now, program).expect("it has a ticket");
-            self.apps.entry(seat.app.clone()).or_default().line.handle_served();
+            let app = self.apps.entry(seat.app.clone()).or_default();
+            app.line.handle_served();
+            if let Stage::Waiting { is_asleep: true, .. } = seat.stage {
+                self.room.charge_wake(&mut app.appetite);
+            }
             let (app, waited) = (seat.app.clone(), now.saturating_sub(seat.asked_at));
             self.admitted.push_back(Admitted { program, app, waited });
             self.occupy(now, program, Seat { stage: Stage::UnderWay, ..seat });

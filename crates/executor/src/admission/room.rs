@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::pressure::{FULL_LOAD, Load, Shortage};
+use driftwood_protocol::pressure::{FULL_LOAD, Load, SPARE_LOAD, Shortage};
 
 /// The time constant of the load that is passed in, and of every average of use here.
 pub const WINDOW: Duration = Duration::from_millis(100);
@@ -24,6 +24,8 @@ const ENDLESS_AFTER: Duration = Duration::from_secs(10);
 /// and window, and grows from there.
 const BURST_PER_CORE: f64 = 4.0;
 const BURST_MEMORY: Duration = Duration::from_millis(500);
+/// What it takes to restore a sleeper, of which no guest's CPU time shows anything.
+const WAKE: Duration = Duration::from_millis(40);
 /// An app that would still use less than this part of an equal share need not wait for the others.
 const MODEST_SHARE: f64 = 0.9;
 
@@ -60,6 +62,8 @@ pub struct Appetite {
     /// What that does not show yet. It is negative while that still shows turns that have ended.
     charge: f64,
     renewed_charge: f64,
+    /// What its wakes have lately taken.
+    waking: f64,
     places: u32,
     unproven: u32,
     /// What each of its turns used in the last sample, and the sum and count for the next. A turn's first
@@ -111,7 +115,7 @@ impl Appetite {
 
     /// What it uses, with the turns that it has just been given.
     pub fn cores(&self) -> f64 {
-        (self.cores + self.charge).max(0.0)
+        (self.cores + self.charge).max(0.0) + self.waking
     }
 
     fn cores_per_turn(&self) -> f64 {
@@ -140,10 +144,7 @@ impl Room {
     pub fn lack(&self, app: &Appetite, is_asleep: bool) -> Option<Shortage> {
         let Conditions { is_journal_slow, is_short_of_memory, .. } = self.conditions;
         let burst = BURST_PER_CORE * self.cores as f64 + 2.0 * self.usual_young;
-        // What others use may lie outside of turns, so there are two shares at least.
-        let apps = (self.apps + u32::from(app.places == 0)).max(2);
-        let share = MODEST_SHARE * self.guests_cores / f64::from(apps);
-        let is_modest = app.cores() + app.cores_per_turn() <= share;
+        let is_modest = app.cores() + app.cores_per_turn() <= MODEST_SHARE * self.share(app);
         match () {
             // Whatever is short, something gets done, and shows when it no longer is.
             () if self.places - self.endless < self.cores => None,
@@ -153,6 +154,20 @@ impl Room {
             () => (f64::from(self.young) >= burst || self.load() >= FULL_LOAD)
                 .then_some(Shortage::Cores),
         }
+    }
+
+    /// An equal part of the cores that guests use. What others use may lie outside of turns, so there are two at least.
+    fn share(&self, app: &Appetite) -> f64 {
+        self.guests_cores / f64::from((self.apps + u32::from(app.places == 0)).max(2))
+    }
+
+    pub fn is_crowded_by(&self, app: &Appetite) -> bool {
+        self.load() >= SPARE_LOAD && app.cores() > self.share(app)
+    }
+
+    pub fn charge_wake(&mut self, app: &mut Appetite) {
+        let cores = WAKE.div_duration_f64(WINDOW);
+        (app.waking, self.charge) = (app.waking + cores, self.charge + cores);
     }
 
     /// What the load is about to be.
@@ -247,8 +262,9 @@ impl Room {
             app.charge = app.charge * left + std::mem::take(&mut app.renewed_charge);
             let (sum, count) = std::mem::take(&mut app.present);
             app.present_cores = sum / f64::from(count.max(1));
-            self.guests_cores += app.cores;
-            self.charge += app.unmet_charge();
+            app.waking *= left;
+            self.guests_cores += app.cores + app.waking;
+            self.charge += app.unmet_charge() + app.waking;
         }
         let left = kept(passed, BURST_MEMORY);
         self.usual_young = self.usual_young * left + f64::from(self.young) * (1.0 - left);

@@ -10,6 +10,9 @@
 //! Where other services share the cores, the kernel splits the executor's share among its threads by weight,
 //! whichever cores they are on. A guest then gets an 87th of what the I/O thread does, and waits seconds for
 //! a turn. So one that has waited that long is *starved* for a while, and all its threads weigh more.
+//!
+//! Even shares would also give an app as much of the cores as it has busy guests. So while one uses more than its
+//! share, the executor has the guests of the others *preferred*, and they weigh as much as starved ones.
 
 use std::time::Duration;
 
@@ -44,6 +47,7 @@ pub struct Priority {
     /// When all the favour that it has had will have been earned.
     paid_off_at: Duration,
     starved_until: Duration,
+    is_preferred: bool,
     /// What the guest's thread was last given, if it has been given any.
     niceness: Option<i32>,
 }
@@ -83,7 +87,15 @@ impl Priority {
 
     /// That of any other job.
     pub fn job_niceness(&self, now: Duration) -> i32 {
-        if now < self.starved_until { FAVOURED_NICENESS } else { JOB_NICENESS }
+        if self.weighs_more(now) { FAVOURED_NICENESS } else { JOB_NICENESS }
+    }
+
+    fn weighs_more(&self, now: Duration) -> bool {
+        self.is_preferred || now < self.starved_until
+    }
+
+    pub fn set_preferred(&mut self, is_preferred: bool) {
+        self.is_preferred = is_preferred;
     }
 
     /// The guest's thread has had to wait long for a core.
@@ -109,7 +121,7 @@ impl Priority {
             State::Usual | State::Favoured(_) if has_credit => State::Favoured(now),
             _ => State::Spent,
         };
-        let niceness = match (self.state, now < self.starved_until) {
+        let niceness = match (self.state, self.weighs_more(now)) {
             (State::Restoring, _) => return None,
             (State::Favoured(_), _) => FAVOURED_NICENESS,
             (State::Usual, true) if !is_ahead && self.capture.1 < SLOW_CAPTURE => FAVOURED_NICENESS,

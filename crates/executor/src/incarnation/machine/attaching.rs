@@ -101,6 +101,9 @@ impl Incarnation {
         self.command(Command::Anchors(self.anchors.clone()));
         // Frames come as soon as an anchor has answered, which is before the worker goes live.
         self.command(Command::Admission(self.entry.asking()));
+        if self.entry.is_preferred {
+            self.command(Command::Preferred(true));
+        }
     }
 
     /// Whatever was on its way to the last worker comes again.

@@ -25,6 +25,7 @@ pub struct Entry {
     leave: Option<Leave>,
     is_in_turn: bool,
     is_limited: bool,
+    pub is_preferred: bool,
     /// What the admission was last told, or has made of that.
     stage: Stage,
 }
@@ -80,6 +81,11 @@ impl Incarnation {
     pub(super) fn handle_limited(&mut self, is_limited: bool) {
         self.entry.is_limited = is_limited;
         self.command(Command::Admission(self.entry.asking()));
+    }
+
+    pub(super) fn handle_preferred(&mut self, is_preferred: bool) {
+        self.entry.is_preferred = is_preferred;
+        self.command(Command::Preferred(is_preferred));
     }
 
     /// Returns whether the frame is for a sleeper's next turn, and must wait with it.
