@@ -34,10 +34,14 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_PERIOD: Duration = Duration::from_secs(4);
 
 pub fn start(port: Port, wire: Wire, session: Session) {
-    resume(port, wire, State { session, reading: true, writing: Writing::Open });
+    resume(
+        port,
+        wire,
+        State { session, reading: true, writing: Writing::Open, waited: Duration::ZERO },
+    );
 }
 
-pub fn resume(port: Port, wire: Wire, State { session, reading, writing }: State) {
+pub fn resume(port: Port, wire: Wire, State { session, reading, writing, waited }: State) {
     let hub = port.hub.clone();
     let mut relay = Relay {
         port,
@@ -47,13 +51,19 @@ pub fn resume(port: Port, wire: Wire, State { session, reading, writing }: State
         writing,
         timer: Timer::Off,
         began_at: Instant::now(),
+        waited,
+        waits_since: None,
     };
     hub.clone().scheduler.spawn(async move {
         let ended = hub.gate.unless_frozen(pin!(poll_fn(|cx| relay.poll(cx)))).await;
         let may_reuse = relay.is_ready_for_reuse();
-        let Relay { port, wire, session, reading, writing, .. } = relay;
+        relay.count_wait(Limit::None);
+        let Relay { port, wire, session, reading, writing, waited, .. } = relay;
         if ended.is_none() {
-            port.park(Some(wire), Task::Relay(Box::new(State { session, reading, writing })));
+            port.park(
+                Some(wire),
+                Task::Relay(Box::new(State { session, reading, writing, waited })),
+            );
         } else if may_reuse {
             // While the port is held, no handover can have closed the exit.
             let visitor = Visitor { wire, received: session.next_request().to_vec() };
@@ -68,6 +78,7 @@ pub struct State {
     pub session: Session,
     reading: bool,
     writing: Writing,
+    waited: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +98,7 @@ enum Writing {
 enum Limit {
     None,
     Attach,
-    /// How long its request may wait for a turn.
+    /// How much longer its request may wait for a turn.
     Admission(Duration),
     Close,
     Linger,
@@ -110,6 +121,9 @@ struct Relay {
     writing: Writing,
     timer: Timer,
     began_at: Instant,
+    /// How long its request had waited for room at earlier executors, and since when it has at this one.
+    waited: Duration,
+    waits_since: Option<Instant>,
 }
 
 impl Relay {
@@ -138,9 +152,10 @@ impl Relay {
             (
                 more_output,
                 self.session.wants_input(stream),
-                limit(stream, &self.session, self.writing, self.reading),
+                limit(stream, &self.session, self.writing, self.reading, self.waited),
             )
         });
+        self.count_wait(limit);
 
         let (mut again, had_output) = (false, !self.session.outbox().is_empty());
         if self.writing == Writing::Open {
@@ -221,6 +236,15 @@ impl Relay {
         Poll::Pending
     }
 
+    /// The time in which its program has no executor does not count, since a failover is no reason for a refusal.
+    fn count_wait(&mut self, limit: Limit) {
+        if let Limit::Admission(_) = limit {
+            self.waits_since.get_or_insert_with(Instant::now);
+        } else if let Some(since) = self.waits_since.take() {
+            self.waited += since.elapsed();
+        }
+    }
+
     /// A user who takes a connection up has no such limit: only its program decides when the window has passed.
     fn has_waited_in_vain(&self) -> bool {
         self.began_at.elapsed() >= ATTACH_TIMEOUT
@@ -297,12 +321,20 @@ impl Relay {
     }
 }
 
-fn limit(stream: &Stream, session: &Session, writing: Writing, reading: bool) -> Limit {
+fn limit(
+    stream: &Stream,
+    session: &Session,
+    writing: Writing,
+    reading: bool,
+    waited: Duration,
+) -> Limit {
     match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
         _ if stream.is_cut() => Limit::Close,
-        _ if stream.is_waiting() && !stream.is_orphaned() => {
-            Limit::Admission(if reading { ADMISSION_WAIT_MAX } else { HUNG_UP_WAIT_MAX })
-        }
+        _ if stream.is_waiting() && !stream.is_orphaned() => Limit::Admission(if reading {
+            ADMISSION_WAIT_MAX.saturating_sub(waited)
+        } else {
+            HUNG_UP_WAIT_MAX
+        }),
         _ if session.checks_silence() && !stream.is_orphaned() => Limit::Silence,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,

@@ -68,7 +68,6 @@ struct Rates {
     of_quota: f64,
     waiting: f64,
     runs: f64,
-    weighted: f64,
 }
 
 impl PressureGauge {
@@ -132,8 +131,7 @@ impl PressureGauge {
         let rate = |of: fn(&Sample) -> Duration| {
             of(sample).saturating_sub(of(before)).div_duration_f64(passed)
         };
-        let Rates { used, idle, of_quota, waiting, runs, weighted } = &mut self.rates;
-        blend(weighted, rate(|it| it.waits.weighted));
+        let Rates { used, idle, of_quota, waiting, runs } = &mut self.rates;
         blend(used, rate(|it| it.cpu.own) + rate(|it| it.guests_cpu));
         blend(idle, rate(|it| it.cpu.idle));
         blend(of_quota, rate(|it| it.cpu.of_quota));

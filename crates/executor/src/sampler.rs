@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::pressure::{Pressure, Queue};
+use driftwood_protocol::pressure::{Pressure, Queue, Shortage};
 
-use crate::admission::{self, Conditions};
+use crate::admission::{self, Commits, Conditions};
 use crate::incarnation::{Ports, Waits};
 use crate::pressure::{PressureGauge, SLOW_COMMIT, Sample};
 
@@ -62,10 +62,18 @@ impl Sampler {
         self.sampled_at = clock.uptime();
         self.prompt.handle_sample(self.sampled_at, sample);
         self.reported.handle_sample(self.sampled_at, sample);
+        let Pressure { load, shortage, .. } = self.prompt.pressure();
+        let commits = match () {
+            () if shortage == Some(Shortage::Journal) => Commits::LastinglySlow,
+            () if self.prompt.has_slow_commits() || log.stalled_for() >= SLOW_COMMIT => {
+                Commits::Slow
+            }
+            () => Commits::Quick,
+        };
         let conditions = Conditions {
-            load: self.prompt.pressure().load,
+            load,
             used_cores: self.prompt.used_cores(),
-            is_journal_slow: self.prompt.has_slow_commits() || log.stalled_for() >= SLOW_COMMIT,
+            commits,
             is_short_of_memory: sample.is_short_of_memory,
         };
         admission.with(|admission, now| {

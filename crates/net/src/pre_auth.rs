@@ -6,11 +6,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Listener, Socket, within};
 
 const PENDING_MAX: usize = 1024;
+/// No connection is evicted sooner. Those that come meanwhile wait in the kernel's backlog.
+const EVICTED_AFTER: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -25,13 +27,13 @@ where
 
 /// Authenticates a bounded number of connections at once, each for a bounded time.
 ///
-/// A full queue evicts its oldest connection. Refusing new ones instead would let anyone block the
-/// listener by holding a thousand sockets open.
+/// A full queue evicts its oldest connection, once that has had a moment to speak. Refusing new ones instead would
+/// let anyone block the listener by holding a thousand sockets open.
 pub struct PreAuthQueue<G, T> {
     listener: Box<dyn Listener>,
     authenticate: G,
     handshakes: JoinSet<Option<T>>,
-    by_age: VecDeque<AbortHandle>,
+    by_age: VecDeque<(Instant, AbortHandle)>,
 }
 
 impl<G, F, T> PreAuthQueue<G, T>
@@ -51,6 +53,7 @@ where
         loop {
             // An evicted connection keeps its socket until its task has run again.
             let has_room = self.handshakes.len() <= PENDING_MAX;
+            let full_until = self.full_until();
             tokio::select! {
                 biased;
                 Some(finished) = self.handshakes.join_next() => {
@@ -58,7 +61,8 @@ where
                         return peer;
                     }
                 }
-                accepted = self.listener.accept(), if has_room => match accepted {
+                () = async { sleep_until(full_until.unwrap_or_else(Instant::now)).await }, if full_until.is_some() => {}
+                accepted = self.listener.accept(), if has_room && full_until.is_none() => match accepted {
                     Ok(socket) => self.enqueue(socket),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -69,18 +73,24 @@ where
         }
     }
 
-    fn enqueue(&mut self, socket: Socket) {
+    /// When the oldest connection of a full queue may be evicted, if that is yet to come.
+    fn full_until(&mut self) -> Option<Instant> {
         if self.by_age.len() >= PENDING_MAX || self.by_age.len() > 2 * self.handshakes.len() {
-            self.by_age.retain(|handshake| !handshake.is_finished());
+            self.by_age.retain(|(_, handshake)| !handshake.is_finished());
         }
+        let (since, _) = self.by_age.front().filter(|_| self.by_age.len() >= PENDING_MAX)?;
+        Some(*since + EVICTED_AFTER).filter(|at| *at > Instant::now())
+    }
+
+    fn enqueue(&mut self, socket: Socket) {
         if self.by_age.len() >= PENDING_MAX
-            && let Some(oldest) = self.by_age.pop_front()
+            && let Some((_, oldest)) = self.by_age.pop_front()
         {
             oldest.abort();
         }
         let (handshake, mut time_left) = ((self.authenticate)(socket), HANDSHAKE_TIMEOUT);
         let in_time = async move { within(&mut time_left, handshake).await.ok().flatten() };
-        self.by_age.push_back(self.handshakes.spawn(in_time));
+        self.by_age.push_back((Instant::now(), self.handshakes.spawn(in_time)));
     }
 }
 

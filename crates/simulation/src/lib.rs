@@ -35,6 +35,7 @@ mod rewinds;
 mod scenario;
 mod second_loss;
 mod short_links;
+mod speech;
 mod stores;
 mod traces;
 mod trials;

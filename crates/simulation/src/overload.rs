@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use driftwood_controller::view::{RefusalKind, Start};
+use driftwood_controller::view::{Quota, RefusalKind, Start};
 use driftwood_controller::{App, Command, Handle};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -60,7 +60,7 @@ pub async fn play_requests(operator: &Operator) {
     operator.execute(Command::Deploy(App { manifest, module: HOOK.hash.clone() })).await;
     let credentials = join_all((0..HOOKS).map(|index| start_hook(operator, index))).await;
     let senders = join_all(credentials.iter().map(|it| keep_sending(operator, it, &record)));
-    join(senders, crate::closed_requests::play(operator, false)).await;
+    join3(senders, crate::closed_requests::play(operator, false), change_quotas(operator)).await;
 
     let deadline = now() + 2 * STALL_MAX;
     let is_missing = |it: &Record| it.answered.iter().any(|number| !it.keys.contains_key(number));
@@ -78,9 +78,31 @@ pub async fn play_requests(operator: &Operator) {
     }
 }
 
+/// In half of the runs, the hooks' quota of turns keeps changing. The parent and its child go on under one of 0.
+async fn change_quotas(operator: &Operator) {
+    let set = |app: &str, turns| Command::SetQuota(app.into(), Quota { turns, ..Quota::default() });
+    if chance::one_in(2) {
+        return;
+    }
+    for app in ["parent", "child"] {
+        operator.execute(set(app, Some(0))).await;
+    }
+    while now() < LASTS {
+        operator.execute(set("hook", chance::pick(&[Some(0), Some(1), Some(3), None]))).await;
+        tally("quotas of turns changed");
+        sleep(chance::millis(0..6_000)).await;
+    }
+    operator.execute(set("hook", None)).await;
+}
+
 async fn start_hook(operator: &Operator, index: usize) -> String {
     let (name, request) = (format!("hook{index}"), Some(format!("hook{index}")));
-    let start = Start { app: "hook".into(), name: name.clone(), request, ..Start::default() };
+    let start = Start { app: "hook".into(), name, request, ..Start::default() };
+    start_for_credential(operator, start).await
+}
+
+pub async fn start_for_credential(operator: &Operator, start: Start) -> String {
+    let name = start.name.clone();
     operator.execute(Command::Start(start)).await;
     let find = async |leader: Handle| {
         let url = leader.inspect(&name).await?.program.urls.pop_first();

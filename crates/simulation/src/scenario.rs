@@ -109,6 +109,8 @@ pub enum Scenario {
     Overload,
     /// The same with webhooks, beside a parent that keeps its child busy.
     OverloadOfRequests,
+    /// Users speak amid more alarms than there is room for, with no other fault.
+    OverloadOfAlarms,
     /// A program of its own is rewound again and again, with faults of one kind that aim at the steps of that.
     Rewinds,
     /// An app of its own gets a release and perhaps a rollback, likewise.
@@ -253,6 +255,7 @@ impl FromStr for Scenario {
             Self::StopAmidClosedRequests,
             Self::Overload,
             Self::OverloadOfRequests,
+            Self::OverloadOfAlarms,
             Self::Rewinds,
             Self::Releases,
         ];
@@ -262,7 +265,10 @@ impl FromStr for Scenario {
 }
 
 pub async fn play(scenario: Option<Scenario>) {
-    let is_overloaded = matches!(scenario, Some(Scenario::Overload | Scenario::OverloadOfRequests));
+    let is_overloaded = matches!(
+        scenario,
+        Some(Scenario::Overload | Scenario::OverloadOfRequests | Scenario::OverloadOfAlarms)
+    );
     let keeping = match scenario {
         Some(Scenario::Histories) if chance::one_in(5) => Keeping::Briefly,
         Some(Scenario::Histories) => Keeping::ForGood,
@@ -309,6 +315,9 @@ pub async fn play(scenario: Option<Scenario>) {
         cluster.history().overloaded_until = overload::LASTS;
     }
     let operator = Operator::new(cluster, may_block && !is_overloaded);
+    if scenario == Scenario::OverloadOfAlarms {
+        return crate::speech::play(&operator).await;
+    }
     if scenario == Scenario::OverloadOfRequests {
         return overload::play_requests(&operator).await;
     }
@@ -350,7 +359,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Overload | Scenario::Histories => {
             unreachable!("another has been drawn in the place of each of these")
         }
-        Scenario::OverloadOfRequests | Scenario::Rewinds | Scenario::Releases => {
+        Scenario::OverloadOfRequests
+        | Scenario::OverloadOfAlarms
+        | Scenario::Rewinds
+        | Scenario::Releases => {
             unreachable!("it has programs of its own")
         }
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),

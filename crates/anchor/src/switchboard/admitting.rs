@@ -19,23 +19,29 @@ impl Switchboard {
             self.record(id).waiting.insert(serial);
             return self.links.notify(link, FromAnchor::Waiting(id, true));
         }
-        // A program takes a lower serial for a repeat, so one that may not wait brings those before it.
-        self.let_in(link, id, serial);
         self.record(id).waiting.remove(&serial);
+        self.renumber_waiting(id, serial);
         self.announce(link, slot);
     }
 
-    pub(super) fn handle_let_in(&mut self, link: LinkId, id: ProgramId) {
-        if self.programs.get(&id).is_some_and(|it| it.link() == Some(link)) {
-            self.let_in(link, id, Serial::Ingress(u64::MAX));
+    /// A program takes a lower serial for a repeat, so the requests that a stream passes get later ones.
+    fn renumber_waiting(&mut self, id: ProgramId, passing: Serial) {
+        let Some(program) = self.programs.get_mut(&id) else { return };
+        while let Some(serial) = program.waiting.first().copied().filter(|it| *it < passing) {
+            program.last_ingress += 1;
+            let later = Serial::Ingress(program.last_ingress);
+            let slot = program.streams.remove(&serial).expect("a request that waits has a stream");
+            program.streams.insert(later, slot);
+            program.waiting.remove(&serial);
+            program.waiting.insert(later);
+            self.streams[slot.0].serial = later;
         }
     }
 
-    fn let_in(&mut self, link: LinkId, id: ProgramId, before: Serial) {
-        while let Some(program) = self.programs.get_mut(&id)
-            && let Some(serial) = program.waiting.first().copied().filter(|it| *it < before)
+    pub(super) fn handle_let_in(&mut self, link: LinkId, id: ProgramId) {
+        while let Some(program) = self.programs.get_mut(&id).filter(|it| it.link() == Some(link))
+            && let Some(serial) = program.waiting.pop_first()
         {
-            program.waiting.remove(&serial);
             let slot = program.streams[&serial];
             // Its user may have been told already that the program has not had it.
             if self.streams[slot.0].is_cut() {
@@ -46,7 +52,7 @@ impl Switchboard {
         }
     }
 
-    /// A move or a failover is no reason for a refusal. The next executor says whether it has room.
+    /// The next executor says whether it has room.
     pub(super) fn suspend_waits(&mut self, id: ProgramId) {
         let Some(program) = self.programs.get_mut(&id) else { return };
         for serial in std::mem::take(&mut program.waiting) {

@@ -1,5 +1,6 @@
 //! A whole anchor, between scripted neighbours: on real sockets, and on pipes in virtual time.
 
+mod admission;
 mod alpn;
 mod closed_calls;
 mod effects;

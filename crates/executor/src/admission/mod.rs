@@ -11,6 +11,7 @@
 //! message or an alarm waits in its worker, or for a sleeper at its anchor, for as long as it takes.
 //! The app that uses least goes first. It has no clock, and never refuses anything itself.
 
+mod journal_limit;
 mod line;
 mod quotas;
 mod room;
@@ -28,6 +29,7 @@ use driftwood_protocol::pressure::{Queue, Shortage};
 use driftwood_protocol::timeouts::{ADMISSION_WAIT_MAX, RETRY_AFTER};
 use driftwood_protocol::turn_quota::TurnPlaces;
 
+pub use self::journal_limit::Commits;
 use self::line::{Line, Ticket};
 use self::room::{Appetite, Place, Room};
 pub use self::room::{Conditions, QUIET_AFTER, WINDOW};
@@ -215,7 +217,7 @@ impl Admission {
             self.apps.values_mut().map(|it| &mut it.appetite),
         );
         let is_tight = self.room.load() >= ASKING_LOAD
-            || conditions.is_journal_slow
+            || conditions.commits != Commits::Quick
             || conditions.is_short_of_memory;
         if is_tight || self.apps.values().any(|it| it.limit.is_some()) {
             self.asks_until = now + ASKING_LASTS;

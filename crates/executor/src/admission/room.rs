@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use driftwood_protocol::pressure::{FULL_LOAD, Load, SPARE_LOAD, Shortage};
 
+use super::journal_limit::{Commits, JournalLimit};
+
 /// The time constant of the load that is passed in, and of every average of use here.
 pub const WINDOW: Duration = Duration::from_millis(100);
 /// A turn holds a place until it has used no core for this long. It then waits for a slow tool or a child.
@@ -35,7 +37,7 @@ pub struct Conditions {
     pub load: Load,
     /// The cores that its own process and its guests use.
     pub used_cores: f64,
-    pub is_journal_slow: bool,
+    pub commits: Commits,
     pub is_short_of_memory: bool,
 }
 
@@ -81,6 +83,8 @@ pub struct Appetite {
 pub struct Room {
     cores: usize,
     conditions: Conditions,
+    sampled_at: Duration,
+    journal: JournalLimit,
     /// How many apps have places, and sums over all.
     apps: u32,
     guests_cores: f64,
@@ -142,14 +146,13 @@ impl Room {
 
     /// What keeps a turn of `app` from beginning. Waking its program would take memory.
     pub fn lack(&self, app: &Appetite, is_asleep: bool) -> Option<Shortage> {
-        let Conditions { is_journal_slow, is_short_of_memory, .. } = self.conditions;
         let burst = BURST_PER_CORE * self.cores as f64 + 2.0 * self.usual_young;
         let is_modest = app.cores() + app.cores_per_turn() <= MODEST_SHARE * self.share(app);
         match () {
             // Whatever is short, something gets done, and shows when it no longer is.
             () if self.places - self.endless < self.cores => None,
-            () if is_journal_slow => Some(Shortage::Journal),
-            () if is_short_of_memory && is_asleep => Some(Shortage::Memory),
+            () if !self.journal.has_room(self.sampled_at, self.places) => Some(Shortage::Journal),
+            () if self.conditions.is_short_of_memory && is_asleep => Some(Shortage::Memory),
             () if is_modest => None,
             () => (f64::from(self.young) >= burst || self.load() >= FULL_LOAD)
                 .then_some(Shortage::Cores),
@@ -255,6 +258,8 @@ impl Room {
         apps: impl Iterator<Item = &'a mut Appetite>,
     ) {
         (self.conditions, self.guests_cores, self.charge) = (conditions, 0.0, 0.0);
+        self.sampled_at += passed;
+        self.journal.handle_sample(self.sampled_at, conditions.commits, self.places);
         let left = kept(passed, WINDOW);
         for app in apps {
             let cpu = std::mem::take(&mut app.unsampled);

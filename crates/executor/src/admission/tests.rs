@@ -214,7 +214,8 @@ fn a_slow_journal_lets_few_turns_begin_and_a_lack_of_memory_wakes_few_sleepers()
     let asleep = Stage::Waiting { is_asleep: true, is_announced: false };
     for (shortage, counts) in [(Shortage::Journal, (4, 8)), (Shortage::Memory, (10, 2))] {
         let mut rig = Rig::new();
-        rig.conditions.is_journal_slow = shortage == Shortage::Journal;
+        rig.conditions.commits =
+            if shortage == Shortage::Journal { Commits::Slow } else { Commits::Quick };
         rig.conditions.is_short_of_memory = shortage == Shortage::Memory;
         rig.step();
         [asleep, WAITING]
@@ -227,6 +228,56 @@ fn a_slow_journal_lets_few_turns_begin_and_a_lack_of_memory_wakes_few_sleepers()
         );
         assert!(rig.admission.unmet_cores(rig.now) == 0.0);
     }
+}
+
+#[test]
+fn a_journal_that_carries_two_thirds_of_the_turns_is_kept_nearly_full_and_seldom_far_behind() {
+    let (mut rig, mut backlog, mut slow_steps) = (Rig::new(), 0.0_f64, 0);
+    let (mut carried, mut worst) = (0.0, 0.0_f64);
+    rig.play(2_400, |rig, step| {
+        rig.ask("app", Work { cores: 0.01, lasts: STEP * (20 + step * 17 % 41), ..ANSWER }, 3);
+        // In seconds of the journal's time. It carries 80 answers at once.
+        let waiting = backlog + rig.running.len() as f64 / 80.0 * STEP.as_secs_f64();
+        backlog = (waiting - STEP.as_secs_f64()).max(0.0);
+        slow_steps = if backlog >= 0.5 { slow_steps + 1 } else { 0 };
+        rig.conditions.commits = match slow_steps {
+            0 => Commits::Quick,
+            1..60 => Commits::Slow,
+            _ => Commits::LastinglySlow,
+        };
+        if step >= 1_200 {
+            (carried, worst) = (carried + waiting - backlog, worst.max(backlog));
+        }
+    });
+    assert!(carried > 45.0 && worst < 1.0, "{carried} s of 60, at most {worst} s behind");
+}
+
+#[test]
+fn one_hiccup_of_the_journal_leaves_no_limit_behind() {
+    let mut rig = Rig::new();
+    rig.conditions.commits = Commits::Slow;
+    rig.play(40, |_, _| {});
+    rig.conditions.commits = Commits::Quick;
+    rig.play(40, |rig, _| {
+        rig.ask("app", Work { cores: 0.01, ..ANSWER }, usize::from(rig.now > seconds(2)))
+    });
+    assert_eq!(rig.waits("app"), [Duration::ZERO; 39]);
+}
+
+#[test]
+fn only_an_app_that_crowds_others_is_heavy_and_soon_after_that_none_is() {
+    let mut rig = Rig::new();
+    let heavy = |rig: &Rig| {
+        Vec::from_iter(rig.admission.heavy_apps(rig.now).iter().map(ToString::to_string))
+    };
+    rig.ask("quiet", Work { lasts: seconds(60), ..ANSWER }, 5);
+    rig.play(40, |_, _| {});
+    assert!(heavy(&rig).is_empty());
+    rig.ask("noisy", ANSWER, 100);
+    rig.play(40, |_, _| {});
+    assert_eq!(heavy(&rig), ["noisy"]);
+    rig.play(400, |_, _| {});
+    assert!(heavy(&rig).is_empty());
 }
 
 #[test]

@@ -20,13 +20,11 @@ pub struct Waits {
     pub runs: u64,
     /// How long it has waited for them in all.
     pub waited: Duration,
-    /// The same, with each wait multiplied by its length in seconds.
-    pub weighted: Duration,
 }
 
 impl AddAssign for Waits {
     fn add_assign(&mut self, more: Self) {
-        *self = Self { runs: self.runs + more.runs, waited: self.waited + more.waited, weighted: self.weighted + more.weighted };
+        *self = Self { runs: self.runs + more.runs, waited: self.waited + more.waited };
     }
 }
 
@@ -34,7 +32,7 @@ impl Sub for Waits {
     type Output = Self;
 
     fn sub(self, earlier: Self) -> Self {
-        Self { runs: self.runs - earlier.runs, waited: self.waited - earlier.waited, weighted: self.weighted - earlier.weighted }
+        Self { runs: self.runs - earlier.runs, waited: self.waited - earlier.waited }
     }
 }
 
@@ -62,8 +60,7 @@ impl CoreWait {
         let (waited, runs) = (passed - cpu, (cpu.as_micros() / RUN.as_micros()).max(1));
         let shortfall = (self.shortfall + waited).saturating_sub(cpu * WAIT_PER_CPU);
         self.shortfall = if has_work { shortfall.min(2 * STUCK_AFTER) } else { Duration::ZERO };
-        let weighted = waited.mul_f64((waited.as_secs_f64() / runs as f64).min(0.5));
-        Waits { runs: since.and(runs.try_into().ok()).unwrap_or(0), waited, weighted }
+        Waits { runs: since.and(runs.try_into().ok()).unwrap_or(0), waited }
     }
 
     /// Whether it has long had work, and under a tenth of a core for it. It may be waiting for a disk.

@@ -186,6 +186,16 @@ mod tests {
     }
 
     #[test]
+    fn a_preferred_guest_weighs_more_until_it_no_longer_is() {
+        let mut priority = Priority::default();
+        priority.handle_restored(Duration::ZERO);
+        for (is_preferred, niceness) in [(true, FAVOURED_NICENESS), (false, USUAL_NICENESS)] {
+            priority.set_preferred(is_preferred);
+            assert_eq!(priority.poll_niceness(Duration::ZERO, false), Some(niceness));
+        }
+    }
+
+    #[test]
     fn an_occasional_computation_is_favoured_throughout_and_a_greedy_guest_seldom() {
         assert_eq!(favoured_ms(100, 2_000), 5_000);
         assert_eq!(favoured_ms(1, 1), 334);

@@ -99,7 +99,16 @@ impl Live {
             }
             // It was meant for an earlier link, or an earlier worker, and will come again.
             Command::Frame(stream, _) if self.attachments.link(stream.anchor).is_none() => {}
-            Command::Frame(stream, frame) => self.handle_frame(stream, frame, program, &*world),
+            Command::Frame(stream, frame) => {
+                self.handle_frame(stream, frame, program, &*world);
+                while let Some(StreamId { anchor, serial }) = self.entrance.poll_sent_back() {
+                    let (link, again) =
+                        (self.attachments.link(anchor), Frame::Reset(Failure::AnchorLost));
+                    outbox
+                        .events
+                        .extend(link.map(|link| Event::Frame(anchor, link, serial, again)));
+                }
+            }
             Command::Probe(probe) => self.probes.push(probe),
             Command::GoLive { stopped_at, is_from_backup } => {
                 program.go_live(world, stopped_at);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftwood_protocol::turn::{Cause, Turn};
 use driftwood_protocol::{Boot, Frame, StreamId};
-use driftwood_worker::{Asking, Command, LinkId};
+use driftwood_worker::{Asking, Command, LinkId, Speech};
 
 use super::{Incarnation, State};
 use crate::admission::{QUIET_AFTER, Stage};
@@ -22,6 +22,7 @@ pub struct Entry {
     /// The streams whose input it has dropped in its sleep.
     unheard: BTreeSet<StreamId>,
     has_unheard_request: bool,
+    speech: Speech,
     leave: Option<Leave>,
     is_in_turn: bool,
     is_limited: bool,
@@ -41,6 +42,10 @@ impl Entry {
     /// Whether the program must stay awake, since its worker has an alarm that would wake it again.
     pub fn keeps_awake(&self) -> bool {
         self.worker.is_some() || self.leave.is_some()
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        !self.anchors.is_empty() || self.has_unheard_request
     }
 
     pub fn asking(&self) -> Asking {
@@ -89,11 +94,21 @@ impl Incarnation {
     }
 
     /// Returns whether the frame is for a sleeper's next turn, and must wait with it.
-    pub(super) fn sleeps_through(&mut self, stream: StreamId, frame: &Frame) -> bool {
+    pub(super) fn sleeps_through(
+        &mut self,
+        now: Duration,
+        stream: StreamId,
+        frame: &Frame,
+    ) -> bool {
         let (State::Asleep(asleep), entry) = (&self.state, &mut self.entry) else { return false };
         let cause = asleep.sleeper.turn_begun_by(stream, frame);
         let waits = matches!(cause, Some(Cause::Request | Cause::Message))
             || entry.unheard.contains(&stream);
+        let is_piece =
+            matches!(frame, Frame::Data { .. }) && !entry.has_unheard_request && !entry.is_limited;
+        if waits && is_piece && entry.speech.handle_piece(now) {
+            return false;
+        }
         if waits && entry.leave.is_none() {
             entry.unheard.insert(stream);
             entry.has_unheard_request |= cause == Some(Cause::Request);

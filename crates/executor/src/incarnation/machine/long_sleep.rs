@@ -52,6 +52,8 @@ impl Incarnation {
             Departure::Staying | Departure::ReadingBack => {}
             // Anchors forget a long sleeper, and with it what they have seen.
             _ if asleep.unanswered().next().is_some() => {}
+            // They would fetch it back at once.
+            _ if self.entry.has_waiting_requests() => {}
             Departure::ReadBackAt(at, read) if read == top && now < at + STEP_HOLDS_FOR => {
                 let nanos = |time: Duration| u64::try_from(time.as_nanos()).unwrap_or(u64::MAX);
                 let resting = Resting {

@@ -385,7 +385,7 @@ impl Incarnation {
             State::Asleep(asleep) if !asleep.is_woken_by(stream, &frame) => {}
             _ => {
                 self.contacts.activate(stream.anchor);
-                if !self.sleeps_through(stream, &frame) {
+                if !self.sleeps_through(now, stream, &frame) {
                     self.wake();
                 }
             }

@@ -6,15 +6,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use driftwood_protocol::stream::Opening;
 use driftwood_protocol::turn::{Cause, Turn};
 use driftwood_protocol::{Frame, StreamId};
 use driftwood_runtime::{Input, Program};
 
 use crate::Asking;
+use crate::speech::{PIECE_GAP_MAX, Speech};
 
-/// A message that follows the last within this time goes on with it, as pieces of speech do.
-const MESSAGE_GAP_MAX: Duration = Duration::from_millis(150);
-/// So does any message while a raw connection has carried something within this time.
+/// A message goes on with what the program is doing if it is a piece of speech, or while a raw connection has carried something within this time.
 const RAW_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// Times are the machine's uptime.
@@ -30,7 +30,10 @@ pub struct Entrance {
     /// Until when a message goes on with what the program is doing already.
     continues_until: Duration,
     may_be_speaking: bool,
+    speech: Speech,
     raw_traffic: Option<u64>,
+    /// Resuming users' requests that must come again, under later serials.
+    sent_back: Vec<StreamId>,
 }
 
 impl Entrance {
@@ -38,7 +41,7 @@ impl Entrance {
         // A user may have been speaking when the program moved here. Its pieces make very short turns.
         let is_piece = |turn: Turn| {
             let took = turn.took_ms.map(Duration::from_millis);
-            turn.cause == Cause::Message && took.is_some_and(|it| it < MESSAGE_GAP_MAX)
+            turn.cause == Cause::Message && took.is_some_and(|it| it < PIECE_GAP_MAX)
         };
         if self.asking.replace(asking).is_none() {
             self.may_be_speaking = program.last_turn().is_some_and(is_piece);
@@ -59,15 +62,39 @@ impl Entrance {
             _ => self.begins_new_work(now, stream, &frame, program),
         };
         if must_wait {
+            if self.has_message
+                && matches!(frame, Frame::Data { .. })
+                && self.speech.handle_piece(now)
+            {
+                self.continues_until = self.continues_until.max(now + PIECE_GAP_MAX);
+            }
             self.waiting.push((stream, frame));
             return Vec::new().into_iter().chain(None);
         }
         // A program takes a lower serial for a repeat, so a connection that may not wait brings those before it.
         let is_open = |frame: &Frame| matches!(frame, Frame::Open(_));
+        if is_open(&frame) && self.asking == Some(Asking::Always) {
+            self.send_back(stream);
+        }
         let overtakes = is_open(&frame)
             && self.waiting.iter().any(|(other, it)| other.anchor == stream.anchor && is_open(it));
         let before = if overtakes { std::mem::take(&mut self.waiting) } else { Vec::new() };
         before.into_iter().chain(Some((stream, frame)))
+    }
+
+    /// A resuming user's second attempt cannot wait at its anchor. Under a quota it must not be brought in either.
+    fn send_back(&mut self, passing: StreamId) {
+        let can_come_again = |(stream, frame): &&(StreamId, Frame)| {
+            stream.anchor == passing.anchor
+                && matches!(frame, Frame::Open(it) if matches!(**it, Opening::Resumable { .. }))
+        };
+        self.sent_back.extend(self.waiting.iter().filter(can_come_again).map(|(stream, _)| stream));
+        self.waiting.retain(|(stream, _)| !self.sent_back.contains(stream));
+    }
+
+    /// A stream that the program will never hear of. Its user must be told to connect again.
+    pub fn poll_sent_back(&mut self) -> Option<StreamId> {
+        self.sent_back.pop()
     }
 
     /// Whether the stream's next frame would wait behind another.
@@ -104,7 +131,7 @@ impl Entrance {
                 // The first bytes of a stream are its request, and an idle program's others may be a pong.
                 let is_input = matches!(frame, Frame::Data { offset, .. } if offset.0 > 0);
                 if cause == Some(Cause::Message) || is_input && !program.is_idle() {
-                    self.continues_until = self.continues_until.max(now + MESSAGE_GAP_MAX);
+                    self.continues_until = self.continues_until.max(now + PIECE_GAP_MAX);
                 }
                 false
             }
@@ -124,7 +151,7 @@ impl Entrance {
         waits && !std::mem::replace(&mut self.has_asked, true)
     }
 
-    /// Whether a message waits beside a raw connection that has since become busy.
+    /// Whether a message waits that has turned out to be speech, or beside a raw connection that has since become busy.
     pub fn holds_up_exchange(&self, now: Duration) -> bool {
         self.has_message && self.asking == Some(Asking::ForNewWork) && now < self.continues_until
     }
@@ -141,7 +168,7 @@ impl Entrance {
     pub fn open(&mut self, now: Duration, program: &mut Program) -> Vec<(StreamId, Frame)> {
         self.has_asked = false;
         if std::mem::take(&mut self.has_message) {
-            self.continues_until = self.continues_until.max(now + MESSAGE_GAP_MAX);
+            self.continues_until = self.continues_until.max(now + PIECE_GAP_MAX);
         }
         program.allow_alarm();
         std::mem::take(&mut self.waiting)

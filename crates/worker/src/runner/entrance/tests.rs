@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use driftwood_protocol::stream::Opening;
+use driftwood_protocol::stream::Claim;
 use driftwood_protocol::{Boot, FormatLevel, Offset, Serial, Spec};
 use driftwood_runtime::{Engine, Files, Step, module_hash, prepare};
 
@@ -101,6 +101,40 @@ fn of_a_users_speech_only_the_first_piece_waits_unless_the_app_has_a_quota() {
         assert_eq!((0..50).map(|_| rig.say(20, MESSAGE)).sum::<usize>(), passed);
         assert_eq!(rig.say(1_000, MESSAGE), 0);
     }
+}
+
+#[test]
+fn speech_that_follows_a_pause_waits_only_until_it_has_shown_itself() {
+    for (asking, gap_ms, waiting) in [
+        (Asking::ForNewWork, 20, 11),
+        (Asking::ForNewWork, 160, 50),
+        (Asking::ForNewWork, 0, 50),
+        (Asking::Always, 20, 50),
+    ] {
+        let mut rig = Rig::new(asking);
+        let is_let_in =
+            |_: &u32| rig.say(gap_ms, MESSAGE) > 0 || rig.entrance.holds_up_exchange(rig.now);
+        assert_eq!(
+            (1..=50).find(is_let_in).unwrap_or(50),
+            waiting,
+            "{asking:?}, {gap_ms} ms apart"
+        );
+    }
+}
+
+#[test]
+fn under_a_quota_a_user_who_resumes_sends_a_waiting_attempt_back_and_does_not_bring_it_in() {
+    let open = |name, is_new| {
+        let claim = Claim { name: [name; 16], attempt: 2, is_new, ..Claim::default() };
+        Frame::Open(
+            Opening::Resumable { claim, request: b"GET / HTTP/1.1\r\n\r\n"[..].into() }.into(),
+        )
+    };
+    let mut rig = Rig::new(Asking::Always);
+    assert_eq!([rig.offer(user(2), open(1, true)), rig.offer(user(3), open(2, false))], [0, 1]);
+    assert_eq!((rig.entrance.poll_sent_back(), rig.program.streams().len()), (Some(user(2)), 1));
+    assert_eq!((rig.offer(user(4), open(1, true)), rig.let_in()), (0, 1));
+    assert_eq!(rig.program.streams().len(), 2);
 }
 
 #[test]
