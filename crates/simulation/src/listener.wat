@@ -1,5 +1,5 @@
 ;; Serves one connection at a time. It answers all that it reads from a WebSocket with an empty message.
-;; With an environment it sets an alarm for every second instead, and calls a server whenever that rings.
+;; If its environment begins with an A, it sets an alarm for every second instead, and calls a server whenever that rings.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -7,7 +7,7 @@
   (import "wasi_snapshot_preview1" "fd_read" (func $fd_read (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_write" (func $fd_write (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_close" (func $close (param i32) (result i32)))
-  (import "wasi_snapshot_preview1" "environ_sizes_get" (func $environ (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "environ_get" (func $environ (param i32 i32) (result i32)))
 
   ;; 0 an iovec, 8 a call's result, 1024 what has been read
   (memory (export "memory") 1)
@@ -40,8 +40,8 @@
   (func (export "_start") (local $listener i32) (local $has_alarm i32) (local $fd i32)
     (if (call $listen (i32.const 8)) (then unreachable))
     (local.set $listener (i32.load (i32.const 8)))
-    (drop (call $environ (i32.const 8) (i32.const 12)))
-    (local.set $has_alarm (i32.load (i32.const 8)))
+    (drop (call $environ (i32.const 512) (i32.const 1024)))
+    (local.set $has_alarm (i32.eq (i32.load8_u (i32.const 1024)) (i32.const 65)))
     (if (local.get $has_alarm) (then (call $ask (i32.const 42) (i32.const 17) (i32.const 128) (i32.const 79))))
     (loop $next
       (if (call $accept (local.get $listener) (i32.const 0) (i32.const 8)) (then unreachable))

@@ -21,7 +21,7 @@ use crate::world::net::{self, Stream};
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 const SPEAKERS: usize = 4;
-const ALARMS: usize = 45;
+const ALARMS: usize = 30;
 const PIECE: &[u8] = b"\x82\x81\0\0\0\0a";
 const PIECE_EVERY: Duration = Duration::from_millis(40);
 /// It allows for a wake, and for the slowest of the simulation's disks.
@@ -63,20 +63,25 @@ pub async fn play(operator: &Operator) {
 }
 
 async fn call(operator: &Operator, credential: &str) -> Stream {
-    let request =
-        format!("GET /{credential}/ HTTP/1.1\r\nHost: anchor\r\nUpgrade: websocket\r\n\r\n");
     loop {
-        let anchor = chance::pick(&operator.cluster.all(Host::Anchor));
-        let mut head = Vec::with_capacity(1024);
-        if let Ok(mut stream) = net::connect(&user_address(anchor)).await
-            && stream.write_all(request.as_bytes()).await.is_ok()
-            && stream.read_buf(&mut head).await.is_ok()
-            && head.starts_with(b"HTTP/1.1 101")
-        {
-            return stream;
+        match upgrade(chance::pick(&operator.cluster.all(Host::Anchor)), credential).await {
+            Ok((stream, head)) if head.starts_with("HTTP/1.1 101") => return stream,
+            refusal => tracing::info!(refusal = ?refusal.map(|(_, head)| head), "no call"),
         }
         sleep(Duration::from_millis(500)).await;
     }
+}
+
+async fn upgrade(anchor: Host, credential: &str) -> std::io::Result<(Stream, String)> {
+    let (mut stream, mut head) = (net::connect(&user_address(anchor)).await?, String::new());
+    let headers = "Host: anchor\r\nConnection: Upgrade\r\nUpgrade: websocket";
+    stream
+        .write_all(format!("GET /{credential}/ HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())
+        .await?;
+    while !head.ends_with("\r\n\r\n") {
+        head.push(stream.read_u8().await?.into());
+    }
+    Ok((stream, head))
 }
 
 /// Each sentence goes on until the program has answered, and for a little longer.
