@@ -22,15 +22,15 @@ use crate::platform::CpuTimes;
 /// A busier executor works in larger batches, so its cores are full at under half of its capacity.
 const FACTOR_WITHOUT_WAIT: f64 = 0.8;
 /// The wait at which the factor is 1. With longer ones, the dearest answers fall behind their models.
-const FULL_WAIT: Duration = Duration::from_millis(24);
+const FULL_WAIT: Duration = Duration::from_millis(100);
 /// Far past that, guests pile up. So the factor is no more than this, and the square root of the wait in
 /// the next unit.
 const FACTOR_BELOW_ROOT: f64 = 0.9;
-const WAIT_PER_FACTOR: Duration = Duration::from_millis(500);
+const WAIT_PER_FACTOR: Duration = Duration::from_millis(2_000);
 /// Guests that one tick wakes together wait up to this long for each other, with cores to spare.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
-/// A wait is averaged over so many runs a second at least, so that the last one fades on an idle executor.
-const RUNS_PER_SECOND_MIN: f64 = 4.0;
+/// A wait is averaged over so many waiting guests at least, so that the last one fades on an idle executor.
+const WAITING_MIN: f64 = 1.0;
 /// The journal is short once every commit has taken this long,
 pub const SLOW_COMMIT: Duration = Duration::from_millis(500);
 /// and that has lasted for longer than one hiccup of a disk.
@@ -68,6 +68,7 @@ struct Rates {
     of_quota: f64,
     waiting: f64,
     runs: f64,
+    weighted: f64,
 }
 
 impl PressureGauge {
@@ -131,19 +132,20 @@ impl PressureGauge {
         let rate = |of: fn(&Sample) -> Duration| {
             of(sample).saturating_sub(of(before)).div_duration_f64(passed)
         };
-        let Rates { used, idle, of_quota, waiting, runs } = &mut self.rates;
+        let Rates { used, idle, of_quota, waiting, runs, weighted } = &mut self.rates;
         blend(used, rate(|it| it.cpu.own) + rate(|it| it.guests_cpu));
         blend(idle, rate(|it| it.cpu.idle));
         blend(of_quota, rate(|it| it.cpu.of_quota));
         blend(waiting, rate(|it| it.waits.waited));
+        blend(weighted, rate(|it| it.waits.weighted));
         blend(runs, (sample.waits.runs - before.waits.runs) as f64 / passed.as_secs_f64());
     }
 
     pub fn pressure(&self) -> Pressure {
         let Some((_, sample)) = &self.last else { return Pressure::default() };
-        let Rates { used, waiting, runs, .. } = self.rates;
+        let Rates { used, waiting, runs, weighted, .. } = self.rates;
         let allowed = sample.cpu.allowed_millicores as f64 / 1e3;
-        let (used, wait) = (used.min(allowed), waiting / runs.max(RUNS_PER_SECOND_MIN));
+        let (used, wait) = (used.min(allowed), weighted / waiting.max(WAITING_MIN));
         let free = self.free_cores();
         // A core that another process has is lost only if a guest could have used it. So a few guests on
         // a large, busy machine have a low load.
@@ -230,7 +232,9 @@ mod tests {
                 cpu.of_quota += STEP.mul_f64(scene.of_quota);
                 *guests_cpu += STEP.mul_f64(scene.used);
                 let runs = millicores(scene.used) / 200;
-                *waits += Waits { runs, waited: STEP.mul_f64(scene.waiting) };
+                let waited = STEP.mul_f64(scene.waiting);
+                let weighted = waited.mul_f64(waited.as_secs_f64() / runs.max(1) as f64);
+                *waits += Waits { runs, waited, weighted };
                 *commits += u64::from(scene.commit.is_some());
                 *commit_time += scene.commit.unwrap_or_default();
                 self.gauge.handle_sample(self.now, self.sample);

@@ -63,6 +63,7 @@ impl Sampler {
         self.prompt.handle_sample(self.sampled_at, sample);
         self.reported.handle_sample(self.sampled_at, sample);
         let Pressure { load, shortage, .. } = self.prompt.pressure();
+        restorer.scheduler.guests.handle_sample(self.sampled_at, load);
         let commits = match () {
             () if shortage == Some(Shortage::Journal) => Commits::LastinglySlow,
             () if self.prompt.has_slow_commits() || log.stalled_for() >= SLOW_COMMIT => {

@@ -1,6 +1,6 @@
 //! Decides when each piece of heavy work may start, here or in a worker.
 //!
-//! Guests are not scheduled here: each is a process, and the kernel does that. This keeps all else
+//! Guests are not scheduled here: each is a process, and the kernel and the [`GuestQueue`] do that. This keeps all else
 //! from crowding them out, and puts what a user is waiting for first.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +14,7 @@ use driftwood_protocol::control::Memory;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+use crate::guest_queue::GuestQueue;
 use crate::platform::Platform;
 
 /// A layer of more than this is scheduled as a whole heap.
@@ -161,6 +162,7 @@ pub struct Scheduler {
     state: Arc<Mutex<(RunQueue, BTreeMap<u64, Waker>)>>,
     huge_layer: Arc<Semaphore>,
     platform: Arc<dyn Platform>,
+    pub guests: Arc<GuestQueue>,
 }
 
 /// A place in the queue, and then the right to run. Dropping it gives up either.
@@ -175,7 +177,8 @@ impl Scheduler {
         let (waiting, running) = Default::default();
         let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
         let state = Arc::new(Mutex::new((queue, BTreeMap::new())));
-        Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform }
+        let guests = Arc::new(GuestQueue::new(platform.cores()));
+        Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform, guests }
     }
 
     /// The executor's.

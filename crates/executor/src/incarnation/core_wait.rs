@@ -12,6 +12,8 @@ const RUN: Duration = Duration::from_millis(4);
 /// A guest is stuck once it has waited this much longer than nine times its CPU time, without a rest.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const WAIT_PER_CPU: u32 = 9;
+/// A longer wait weighs no more, or one guest whose disk is slow would speak for all.
+const WEIGHT_MAX: Duration = Duration::from_millis(500);
 
 /// Counts of one guest's waits, or of several guests'.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,11 +22,17 @@ pub struct Waits {
     pub runs: u64,
     /// How long it has waited for them in all.
     pub waited: Duration,
+    /// The same, with each wait multiplied by its length in seconds.
+    pub weighted: Duration,
 }
 
 impl AddAssign for Waits {
     fn add_assign(&mut self, more: Self) {
-        *self = Self { runs: self.runs + more.runs, waited: self.waited + more.waited };
+        *self = Self {
+            runs: self.runs + more.runs,
+            waited: self.waited + more.waited,
+            weighted: self.weighted + more.weighted,
+        };
     }
 }
 
@@ -32,7 +40,11 @@ impl Sub for Waits {
     type Output = Self;
 
     fn sub(self, earlier: Self) -> Self {
-        Self { runs: self.runs - earlier.runs, waited: self.waited - earlier.waited }
+        Self {
+            runs: self.runs - earlier.runs,
+            waited: self.waited - earlier.waited,
+            weighted: self.weighted - earlier.weighted,
+        }
     }
 }
 
@@ -60,7 +72,8 @@ impl CoreWait {
         let (waited, runs) = (passed - cpu, (cpu.as_micros() / RUN.as_micros()).max(1));
         let shortfall = (self.shortfall + waited).saturating_sub(cpu * WAIT_PER_CPU);
         self.shortfall = if has_work { shortfall.min(2 * STUCK_AFTER) } else { Duration::ZERO };
-        Waits { runs: since.and(runs.try_into().ok()).unwrap_or(0), waited }
+        let weighted = waited.mul_f64(waited.div_f64(runs as f64).min(WEIGHT_MAX).as_secs_f64());
+        Waits { runs: since.and(runs.try_into().ok()).unwrap_or(0), waited, weighted }
     }
 
     /// Whether it has long had work, and under a tenth of a core for it. It may be waiting for a disk.
@@ -82,10 +95,14 @@ mod tests {
         let mut wait = CoreWait::default();
         wait.handle_work(ms(1_000));
         wait.handle_work(ms(1_005));
-        assert_eq!(wait.handle_status(ms(1_030), ms(2), true), Waits { runs: 1, waited: ms(28) });
+        let weighted = Duration::from_micros(28 * 28);
+        assert_eq!(
+            wait.handle_status(ms(1_030), ms(2), true),
+            Waits { runs: 1, waited: ms(28), weighted }
+        );
         assert_eq!(
             wait.handle_status(ms(1_430), ms(400), false),
-            Waits { runs: 100, waited: ms(0) }
+            Waits { runs: 100, ..Waits::default() }
         );
         assert_eq!(wait.handle_status(ms(9_000), ms(1), false), Waits::default());
     }
