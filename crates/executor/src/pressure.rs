@@ -4,11 +4,12 @@
 //! guests wait for a core says that, but hardly moves before the limit. So the demand is the cores in use, times a
 //! factor that grows with the wait:
 //!
-//! | Wait for each turn on a core | none | 24 ms | 48 ms | 600 ms |
+//! | Wait for each turn on a core | none | 90 ms | 180 ms | 500 ms |
 //! |---|---|---|---|---|
-//! | Load, if no core is idle | 0.8 | 1 | 1.2 | 2 |
+//! | Load, if no core is idle | 0.8 | 1 | 1.2 | 1.4 |
 //!
-//! `journal/one-measure-of-pressure.md` and `journal/admitting-turns.md` have the sweeps that this is fitted to.
+//! Each wait counts by its length, as it does for the events that arrive during it. A plain mean hides starved guests.
+//! `journal/one-measure-of-pressure.md` and `journal/a-queue-for-guests.md` have the sweeps that this is fitted to.
 
 use std::time::Duration;
 
@@ -22,11 +23,11 @@ use crate::platform::CpuTimes;
 /// A busier executor works in larger batches, so its cores are full at under half of its capacity.
 const FACTOR_WITHOUT_WAIT: f64 = 0.8;
 /// The wait at which the factor is 1. With longer ones, the dearest answers fall behind their models.
-const FULL_WAIT: Duration = Duration::from_millis(100);
+const FULL_WAIT: Duration = Duration::from_millis(90);
 /// Far past that, guests pile up. So the factor is no more than this, and the square root of the wait in
 /// the next unit.
 const FACTOR_BELOW_ROOT: f64 = 0.9;
-const WAIT_PER_FACTOR: Duration = Duration::from_millis(2_000);
+const WAIT_PER_FACTOR: Duration = Duration::from_millis(1_800);
 /// Guests that one tick wakes together wait up to this long for each other, with cores to spare.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
 /// A wait is averaged over so many waiting guests at least, so that the last one fades on an idle executor.

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use driftwood_controller::view::Start;
-use driftwood_controller::{App, Command};
+use driftwood_controller::{App, Command, Handle};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,6 +34,7 @@ type Rings = Arc<Mutex<BTreeMap<String, Duration>>>;
 
 pub async fn play(operator: &Operator) {
     let rings = listen();
+    operator.cluster.synchronise_wall_clocks();
     operator.execute(Command::Reserve(LISTENER.hash.clone(), Default::default())).await;
     operator.cluster.store(&LISTENER).await;
     let manifest = "name = 'voice'\nmodule = ''\negress = [{ to = 'http://outside:87' }]";
@@ -54,11 +55,15 @@ pub async fn play(operator: &Operator) {
     join_all(calls.into_iter().map(speak)).await;
 
     let (calm_at, deadline) = (now(), now() + STALL_MAX);
-    while rings.lock().values().filter(|at| **at > calm_at).count() < ALARMS {
-        if now() > deadline {
-            return violate("silent alarm: it has not rung since the overload");
+    for name in (0..ALARMS).map(|index| format!("alarm{index}")) {
+        while rings.lock().get(&name).is_none_or(|at| *at <= calm_at) {
+            if now() > deadline {
+                let inspect = async |leader: Handle| leader.inspect(&name).await;
+                let view = operator.retry("inspect a program", inspect).await;
+                return violate(format!("silent alarm: none since the overload in {view:?}"));
+            }
+            sleep(Duration::from_millis(500)).await;
         }
-        sleep(Duration::from_millis(500)).await;
     }
 }
 

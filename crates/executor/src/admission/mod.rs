@@ -285,7 +285,7 @@ impl Admission {
             let app = self.apps.entry(seat.app.clone()).or_default();
             app.line.handle_served();
             if let Stage::Waiting { is_asleep: true, .. } = seat.stage {
-                self.room.charge_wake(&mut app.appetite);
+                app.appetite.handle_wake();
             }
             let (app, waited) = (seat.app.clone(), now.saturating_sub(seat.asked_at));
             self.admitted.push_back(Admitted { program, app, waited });

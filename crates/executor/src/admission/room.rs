@@ -26,8 +26,8 @@ const ENDLESS_AFTER: Duration = Duration::from_secs(10);
 /// and window, and grows from there.
 const BURST_PER_CORE: f64 = 4.0;
 const BURST_MEMORY: Duration = Duration::from_millis(500);
-/// What it takes to restore a sleeper, of which no guest's CPU time shows anything.
-const WAKE: Duration = Duration::from_millis(40);
+/// What a wake counts for in its app's share, since no guest's CPU time has it. The load sees it by the waits.
+const WAKE: Duration = Duration::from_millis(20);
 /// An app that would still use less than this part of an equal share need not wait for the others.
 const MODEST_SHARE: f64 = 0.9;
 
@@ -117,6 +117,10 @@ impl Appetite {
         self.unsampled += cpu;
     }
 
+    pub fn handle_wake(&mut self) {
+        self.waking += WAKE.div_duration_f64(WINDOW);
+    }
+
     /// What it uses, with the turns that it has just been given.
     pub fn cores(&self) -> f64 {
         (self.cores + self.charge).max(0.0) + self.waking
@@ -166,11 +170,6 @@ impl Room {
 
     pub fn is_crowded_by(&self, app: &Appetite) -> bool {
         self.load() >= SPARE_LOAD && app.cores() > self.share(app)
-    }
-
-    pub fn charge_wake(&mut self, app: &mut Appetite) {
-        let cores = WAKE.div_duration_f64(WINDOW);
-        (app.waking, self.charge) = (app.waking + cores, self.charge + cores);
     }
 
     /// What the load is about to be.
@@ -269,7 +268,7 @@ impl Room {
             app.present_cores = sum / f64::from(count.max(1));
             app.waking *= left;
             self.guests_cores += app.cores + app.waking;
-            self.charge += app.unmet_charge() + app.waking;
+            self.charge += app.unmet_charge();
         }
         let left = kept(passed, BURST_MEMORY);
         self.usual_young = self.usual_young * left + f64::from(self.young) * (1.0 - left);

@@ -204,6 +204,13 @@ impl Cluster {
             .collect()
     }
 
+    /// Otherwise an alarm can be hours late after a move.
+    pub fn synchronise_wall_clocks(&self) {
+        for host in self.all(Host::Executor) {
+            self.on(host, |computer| computer.wall_at_start = Duration::from_secs(1_800_000_000));
+        }
+    }
+
     /// Sets a machine's wall clock to somewhere within two hours of the others'.
     pub fn set_wall_clock(&self, host: Host) {
         let wall = Duration::from_secs(1_800_000_000) + chance::millis(0..7_200_000);
