@@ -94,6 +94,8 @@ The simulation's overload first had room for three turns on each executor after 
 
 ## What is left
 
+[A queue for guests](a-queue-for-guests.md) has since dealt with the first three of these, and with the mean wait.
+
 - A quiet app gets its turns at once beside one that floods, but shares its tail, since the flood fills the cores up to a load of 1. In the one run, other processes took a third of the cores, and the quiet app's p99 was 5.8 s.
   Holding the flood to a lower load would halve its throughput whenever any small app is there. The quiet app's workers should get more weight in the kernel's scheduler instead.
 - A wake is charged only its guest's CPU time, and a worker that wakes has a higher priority than one that streams. So a storm of wakes still makes other apps late.

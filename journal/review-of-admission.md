@@ -7,6 +7,8 @@ The guest was a small Go server that records every request and message. Most cas
 
 ## Bugs
 
+Those of [speech](bugs/speech-stalled-after-one-gap.md), [the late 503](bugs/a-503-came-late-or-never.md) and [the cut request](bugs/a-cut-request-passed-its-quota.md) have since been fixed.
+
 ### A guest's ping timeout loses a message that waits
 
 The guest pings its user, and closes the socket if no pong comes, as Python's `websockets` does by default. Set `--turns 0`, send a message, and lift the quota after the guest's timeout. The message is lost in these cases:

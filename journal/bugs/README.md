@@ -552,3 +552,7 @@ The independent reviews that found these were made by models.
 - [A sleeper's test took its checkpoint too early](a-sleepers-test-took-its-checkpoint-too-early.md)
 - [The waiting message of a resuming user who left was lost](waiting-message-of-a-resuming-user-who-left-was-lost.md)
 - [The tick stayed short on a full machine](the-tick-stayed-short-on-a-full-machine.md)
+- [One gap in speech stalled it for a whole overload](speech-stalled-after-one-gap.md)
+- [A 503 came late after a move, and never for a sleeper that was put away](a-503-came-late-or-never.md)
+- [A resuming user's request that was cut passed its quota](a-cut-request-passed-its-quota.md)
+- [Users who all connected at once were reset](users-who-came-at-once-were-reset.md)

@@ -4,9 +4,9 @@
 //! guests wait for a core says that, but hardly moves before the limit. So the demand is the cores in use, times a
 //! factor that grows with the wait:
 //!
-//! | Wait for each turn on a core | none | 90 ms | 180 ms | 500 ms |
+//! | Wait for each turn on a core | none | 120 ms | 240 ms | 500 ms |
 //! |---|---|---|---|---|
-//! | Load, if no core is idle | 0.8 | 1 | 1.2 | 1.4 |
+//! | Load, if no core is idle | 0.8 | 1 | 1.2 | 1.36 |
 //!
 //! Each wait counts by its length, as it does for the events that arrive during it. A plain mean hides starved guests.
 //! `journal/one-measure-of-pressure.md` and `journal/a-queue-for-guests.md` have the sweeps that this is fitted to.
@@ -22,12 +22,12 @@ use crate::platform::CpuTimes;
 /// Cores that are all busy, with nobody waiting for them, are not yet too few.
 /// A busier executor works in larger batches, so its cores are full at under half of its capacity.
 const FACTOR_WITHOUT_WAIT: f64 = 0.8;
-/// The wait at which the factor is 1. With longer ones, the dearest answers fall behind their models.
-const FULL_WAIT: Duration = Duration::from_millis(90);
+/// The wait at which the factor is 1. Events' delay at p99 is then about twice as long.
+const FULL_WAIT: Duration = Duration::from_millis(120);
 /// Far past that, guests pile up. So the factor is no more than this, and the square root of the wait in
 /// the next unit.
 const FACTOR_BELOW_ROOT: f64 = 0.9;
-const WAIT_PER_FACTOR: Duration = Duration::from_millis(1_800);
+const WAIT_PER_FACTOR: Duration = Duration::from_millis(2_400);
 /// Guests that one tick wakes together wait up to this long for each other, with cores to spare.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
 /// A wait is averaged over so many waiting guests at least, so that the last one fades on an idle executor.
@@ -254,13 +254,32 @@ mod tests {
 
     #[test]
     fn the_load_rises_with_use_and_then_with_waits_and_passes_one_between_the_two() {
-        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 30.0), (4.0, 80.0), (4.0, 600.0)];
+        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 150.0), (4.0, 300.0), (4.0, 500.0)];
         let pressures = steps.map(|(used, waiting)| settled(alone(used, waiting)));
         let loads = pressures.map(|it| it.load.ratio());
         assert!(loads.is_sorted_by(|one, next| one + 0.1 < *next), "{loads:?}");
         assert!(loads[2] < FULL_LOAD && loads[3] > FULL_LOAD, "{loads:?}");
         let are_short = pressures.map(|it| it.shortage == Some(Shortage::Cores));
         assert_eq!(are_short, [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn many_guests_that_hardly_wait_do_not_hide_a_few_that_starve() {
+        let (mut gauge, mut sample) = (PressureGauge::new(STEP), Sample::default());
+        sample.cpu.allowed_millicores = 4_000;
+        for second in 0..3 {
+            sample.guests_cpu += 4 * SECOND;
+            for (runs, wait) in [(8_000, STEP / 10), (200, 20 * STEP)] {
+                let waited = wait * runs;
+                sample.waits += Waits {
+                    runs: runs.into(),
+                    waited,
+                    weighted: waited.mul_f64(wait.as_secs_f64()),
+                };
+            }
+            gauge.handle_sample(SECOND * second, sample);
+        }
+        assert_eq!(gauge.pressure().shortage, Some(Shortage::Cores));
     }
 
     #[test]
@@ -305,13 +324,13 @@ mod tests {
             settled(Scene { allowed: 16.0, used: 4.0, idle: 12.0, waiting, ..Scene::default() })
         };
         assert!(beside_idle(15.0).load.ratio() < 0.3);
-        assert_eq!(beside_idle(200.0).shortage, Some(Shortage::Cores));
+        assert_eq!(beside_idle(300.0).shortage, Some(Shortage::Cores));
     }
 
     #[test]
     fn a_quota_is_the_supply_however_idle_the_machine_is_and_whoever_uses_it_up() {
         let limited = |used, of_quota: f64| {
-            let waiting = if of_quota < 2.0 { 4.0 } else { 15.0 };
+            let waiting = if of_quota < 2.0 { 4.0 } else { 75.0 };
             let scene = Scene { allowed: 2.0, idle: 20.0, waiting, ..Scene::default() };
             settled(Scene { used, of_quota, ..scene }).load.ratio()
         };
@@ -323,8 +342,8 @@ mod tests {
     fn a_short_window_shows_a_surge_and_its_end_within_tens_of_milliseconds() {
         let (mut machine, calm) = (Machine::new(STEP), alone(2.0, 1.0));
         assert!(machine.play(calm, SECOND).load.ratio() < SPARE_LOAD);
-        assert_eq!(machine.play(alone(4.0, 200.0), 2 * STEP).shortage, Some(Shortage::Cores));
-        assert!(machine.play(calm, 3 * STEP).load.ratio() < SPARE_LOAD);
+        assert_eq!(machine.play(alone(4.0, 300.0), 2 * STEP).shortage, Some(Shortage::Cores));
+        assert!(machine.play(calm, 4 * STEP).load.ratio() < SPARE_LOAD);
     }
 
     #[test]
