@@ -57,7 +57,11 @@ The load is 1 at a long wait of 120 ms, since 100 ms gave only 100 to 105 turns 
 
 ## Other apps
 
-While one app uses more than an equal share of cores that are short, the guests of all others skip the queue, and get the weight of a starved guest. Lowering the heavy app's weight would need no privilege, but its restores would still outweigh the others' guests.
+While cores are short, an app with under three quarters of an equal share of the busy guests is *preferred*. Its guests skip the queue, and get the weight of a starved guest.
+One with over five quarters *yields*: its guests get no weight for being starved, and a third of the usual favour. Only lowering the heavy app's weight would need no privilege, but its restores would still outweigh the others' guests.
+
+**Judging apps by the cores that they use failed.** On executors of one core, a quiet app's p99 was still 2.6 s beside 90 guests that computed, and 2.8 s beside 300 answers.
+By our reading, it used over half a core whenever it caught up, and so lost its preference for 2 s. And the heavy app's guests had all been starved, and weighed as much as it did.
 
 **Charging a wake 40 ms of the load failed.** With 2,400 agents, of which many sleep, an executor served 28 of 80 turns a second. The waits show a wake's cost anyway, so the charge counted it twice, and a steady charge of 6% is as much as 30 ms of wait.
 A wake now counts only towards its app's share. Before, an app that did little but wake passed for a modest one, and never waited.

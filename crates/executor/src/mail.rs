@@ -52,8 +52,7 @@ pub enum Mail {
     LetIn,
     /// Whether its app has a limit on turns.
     Limited(bool),
-    /// Whether its app goes first when cores are short.
-    Preferred(bool),
+    Precedence(driftwood_worker::Precedence),
     Permit(Permit),
     /// The anchor knows of this version of the program's access.
     AccessKnown(Boot, AccessVersion),

@@ -81,6 +81,13 @@ impl Sampler {
             for Use { program, app, cpu, .. } in uses.iter().filter(|it| !it.cpu.is_zero()) {
                 admission.handle_use(now, *program, app, (*cpu).min(REPORTED_WINDOW));
             }
+            for Use { app, cpu, waits, .. } in uses {
+                admission.handle_work(
+                    now,
+                    app,
+                    cpu.saturating_add(waits.waited).min(REPORTED_WINDOW),
+                );
+            }
             admission.handle_sample(now, conditions);
         });
     }

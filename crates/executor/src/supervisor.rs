@@ -58,7 +58,7 @@ struct Slot {
     counted: Usage,
     /// The same at the last sample.
     sampled: (Duration, Waits),
-    is_preferred: bool,
+    precedence: driftwood_worker::Precedence,
     _task: Box<dyn Send + Sync>,
 }
 
@@ -404,13 +404,15 @@ impl Supervisor {
             }
         }
         self.sampler.sample(&self.ports, &uses);
-        let heavy = self.ports.admission.with(|it, now| it.heavy_apps(now));
         // A guest that does not run needs no weight, and hears of it once it has.
-        for Use { program, app, .. } in &uses {
-            let is_preferred = !heavy.is_empty() && !heavy.contains(app);
+        let precedences = self
+            .ports
+            .admission
+            .with(|it, now| Vec::from_iter(uses.iter().map(|used| it.precedence(now, &used.app))));
+        for (Use { program, .. }, precedence) in uses.iter().zip(precedences) {
             let slot = self.slots.get_mut(program).expect("it has just been sampled");
-            if std::mem::replace(&mut slot.is_preferred, is_preferred) != is_preferred {
-                _ = slot.mailbox.send(Mail::Preferred(is_preferred));
+            if std::mem::replace(&mut slot.precedence, precedence) != precedence {
+                _ = slot.mailbox.send(Mail::Precedence(precedence));
             }
         }
         self.report_turn_use();
@@ -519,7 +521,7 @@ impl Supervisor {
             app,
             mailbox,
             gauges,
-            is_preferred: false,
+            precedence: Default::default(),
             counted: Usage::default(),
             sampled: Default::default(),
             _task: task,

@@ -12,7 +12,7 @@ use crate::{Listener, Socket, within};
 
 const PENDING_MAX: usize = 1024;
 /// No connection is evicted sooner. Those that come meanwhile wait in the kernel's backlog.
-const EVICTED_AFTER: Duration = Duration::from_millis(500);
+const EVICTED_AFTER: Duration = Duration::from_millis(400);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 

@@ -81,8 +81,8 @@ pub enum Command {
     Hold(Hold),
     /// From now on, new turns wait for leave. It comes before any `Frame`, and whenever it changes.
     Admission(Asking),
-    /// Whether its app goes first when cores are short, since another uses more than its share of them.
-    Preferred(bool),
+    /// How its app stands with the others on the executor's cores.
+    Precedence(Precedence),
     /// The answer to [`Event::Waiting`].
     LetIn,
     /// End replay. The guest's clock goes on from where its last live incarnation's stopped.
@@ -142,6 +142,18 @@ pub enum Command {
     TakeSighting,
     /// The replay that follows is to leave the journal here.
     Cut(Cut),
+}
+
+/// Even shares of the cores would give an app as much of them as it has busy guests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precedence {
+    /// There are cores to spare, or only one app needs them.
+    #[default]
+    Even,
+    /// Another app has more busy guests than its share.
+    Preferred,
+    /// Its own has.
+    Yielding,
 }
 
 /// Which of the turns that users and alarms begin must wait for leave.

@@ -11,6 +11,7 @@
 //! message or an alarm waits in its worker, or for a sleeper at its anchor, for as long as it takes.
 //! The app that uses least goes first. It has no clock, and never refuses anything itself.
 
+mod contention;
 mod journal_limit;
 mod line;
 mod quotas;
@@ -25,10 +26,12 @@ use std::time::Duration;
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::millis;
-use driftwood_protocol::pressure::{Queue, Shortage};
+use driftwood_protocol::pressure::{Queue, SPARE_LOAD, Shortage};
 use driftwood_protocol::timeouts::{ADMISSION_WAIT_MAX, RETRY_AFTER};
 use driftwood_protocol::turn_quota::TurnPlaces;
+use driftwood_worker::Precedence;
 
+use self::contention::Contention;
 pub use self::journal_limit::Commits;
 use self::line::{Line, Ticket};
 use self::room::{Appetite, Place, Room};
@@ -46,8 +49,6 @@ const RETRY_WITHIN: Duration = RETRY_AFTER.saturating_mul(2);
 const BACKLOG_HORIZON: Duration = Duration::from_secs(60);
 /// A shortage is named for so long after it last held a turn back.
 const SHORTAGE_LASTS: Duration = Duration::from_secs(5);
-/// An app counts as heavy for so long after it last used more than its share.
-const HEAVY_FOR: Duration = Duration::from_secs(2);
 /// What is known of an app's turns outlasts its last one by so long.
 const APP_KEPT_FOR: Duration = Duration::from_mins(10);
 
@@ -88,7 +89,6 @@ struct App {
     limit: Option<u32>,
     appetite: Appetite,
     seen_at: Duration,
-    heavy_until: Duration,
 }
 
 /// Times are the machine's uptime.
@@ -102,6 +102,7 @@ pub struct Admission {
     /// The programs that have just stopped waiting with no turn: their age, and until when they keep it.
     refused: BTreeMap<ProgramId, (Duration, Duration)>,
     room: Room,
+    contention: Contention,
     sampled_at: Duration,
     asks_until: Duration,
     /// The last shortage other than of cores that has held a turn back, and when.
@@ -128,6 +129,7 @@ impl Admission {
             waiting_apps,
             refused,
             room,
+            contention: Contention::default(),
             sampled_at,
             asks_until,
             shortage,
@@ -223,14 +225,17 @@ impl Admission {
             self.asks_until = now + ASKING_LASTS;
         }
         self.admit(now);
-        let heavy = self.apps.values_mut().filter(|it| self.room.is_crowded_by(&it.appetite));
-        heavy.for_each(|it| it.heavy_until = now + HEAVY_FOR);
+        self.contention.handle_sample(now, passed, self.room.load() >= SPARE_LOAD);
     }
 
-    /// The apps that use more than their share of cores that are short. All others' guests should go first.
-    pub fn heavy_apps(&self, now: Duration) -> BTreeSet<Arc<str>> {
-        let heavy = self.apps.iter().filter(|(_, it)| now < it.heavy_until);
-        heavy.map(|(name, _)| name.clone()).collect()
+    /// One of the app's guests has had work for so long since the last sample, whether or not it had a core.
+    pub fn handle_work(&mut self, now: Duration, app: &str, time: Duration) {
+        let app = self.app(now, app);
+        self.contention.handle_work(app, time);
+    }
+
+    pub fn precedence(&self, now: Duration, app: &str) -> Precedence {
+        self.contention.precedence(now, app)
     }
 
     pub fn poll_admitted(&mut self) -> Option<Admitted> {
@@ -286,6 +291,7 @@ impl Admission {
             app.line.handle_served();
             if let Stage::Waiting { is_asleep: true, .. } = seat.stage {
                 app.appetite.handle_wake();
+                self.contention.handle_wake(seat.app.clone());
             }
             let (app, waited) = (seat.app.clone(), now.saturating_sub(seat.asked_at));
             self.admitted.push_back(Admitted { program, app, waited });

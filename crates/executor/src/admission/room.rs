@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::pressure::{FULL_LOAD, Load, SPARE_LOAD, Shortage};
+use driftwood_protocol::pressure::{FULL_LOAD, Load, Shortage};
 
 use super::journal_limit::{Commits, JournalLimit};
 
@@ -166,10 +166,6 @@ impl Room {
     /// An equal part of the cores that guests use. What others use may lie outside of turns, so there are two at least.
     fn share(&self, app: &Appetite) -> f64 {
         self.guests_cores / f64::from((self.apps + u32::from(app.places == 0)).max(2))
-    }
-
-    pub fn is_crowded_by(&self, app: &Appetite) -> bool {
-        self.load() >= SPARE_LOAD && app.cores() > self.share(app)
     }
 
     /// What the load is about to be.

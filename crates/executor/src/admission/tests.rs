@@ -265,19 +265,21 @@ fn one_hiccup_of_the_journal_leaves_no_limit_behind() {
 }
 
 #[test]
-fn only_an_app_that_crowds_others_is_heavy_and_soon_after_that_none_is() {
+fn while_cores_are_short_an_app_with_many_busy_guests_yields_however_little_each_of_them_gets() {
+    use Precedence::{Even, Preferred, Yielding};
     let mut rig = Rig::new();
-    let heavy = |rig: &Rig| {
-        Vec::from_iter(rig.admission.heavy_apps(rig.now).iter().map(ToString::to_string))
+    let mut play = |cores, noisy_guests: u32| {
+        rig.ask("quiet", Work { cores, lasts: seconds(5), ..ANSWER }, 4);
+        rig.play(100, |rig, _| {
+            rig.admission.handle_work(rig.now, "quiet", 4 * STEP);
+            rig.admission.handle_work(rig.now, "noisy", noisy_guests * STEP);
+        });
+        ["quiet", "noisy"].map(|app| rig.admission.precedence(rig.now, app))
     };
-    rig.ask("quiet", Work { lasts: seconds(60), ..ANSWER }, 5);
-    rig.play(40, |_, _| {});
-    assert!(heavy(&rig).is_empty());
-    rig.ask("noisy", ANSWER, 100);
-    rig.play(40, |_, _| {});
-    assert_eq!(heavy(&rig), ["noisy"]);
-    rig.play(400, |_, _| {});
-    assert!(heavy(&rig).is_empty());
+    assert_eq!(play(0.9, 0), [Even, Even]);
+    assert_eq!(play(0.9, 5), [Even, Even]);
+    assert_eq!(play(0.9, 30), [Preferred, Yielding]);
+    assert_eq!(play(0.1, 30), [Even, Even]);
 }
 
 #[test]

@@ -11,10 +11,12 @@
 //! whichever cores they are on. A guest then gets an 87th of what the I/O thread does, and waits seconds for
 //! a turn. So one that has waited that long is *starved* for a while, and all its threads weigh more.
 //!
-//! Even shares would also give an app as much of the cores as it has busy guests. So while one uses more than its
-//! share, the executor has the guests of the others *preferred*, and they weigh as much as starved ones.
+//! Even shares would also give an app as much of the cores as it has busy guests. So while one has more than its
+//! share, the guests of the others weigh as much as starved ones, and its own never do.
 
 use std::time::Duration;
+
+use crate::Precedence;
 
 /// No higher than the executor, which carries every guest's events.
 const FAVOURED_NICENESS: i32 = 0;
@@ -24,6 +26,8 @@ pub const USUAL_NICENESS: i32 = 10;
 pub const JOB_NICENESS: i32 = USUAL_NICENESS;
 /// For a starved guest that never blocks, or whose captures are slow. Dozens of those must not crowd out the executor, or their own captures.
 const STARVED_GREEDY_NICENESS: i32 = 5;
+/// For a favoured guest of an app that yields to others.
+const YIELDING_FAVOURED_NICENESS: i32 = 5;
 /// Three times a guest's weight, for work on drafts that has fallen behind.
 pub const CATCHING_UP_NICENESS: i32 = 5;
 
@@ -47,7 +51,7 @@ pub struct Priority {
     /// When all the favour that it has had will have been earned.
     paid_off_at: Duration,
     starved_until: Duration,
-    is_preferred: bool,
+    precedence: Precedence,
     /// What the guest's thread was last given, if it has been given any.
     niceness: Option<i32>,
 }
@@ -91,11 +95,15 @@ impl Priority {
     }
 
     fn weighs_more(&self, now: Duration) -> bool {
-        self.is_preferred || now < self.starved_until
+        match self.precedence {
+            Precedence::Even => now < self.starved_until,
+            Precedence::Preferred => true,
+            Precedence::Yielding => false,
+        }
     }
 
-    pub fn set_preferred(&mut self, is_preferred: bool) {
-        self.is_preferred = is_preferred;
+    pub fn set_precedence(&mut self, precedence: Precedence) {
+        self.precedence = precedence;
     }
 
     /// The guest's thread has had to wait long for a core.
@@ -123,6 +131,9 @@ impl Priority {
         };
         let niceness = match (self.state, self.weighs_more(now)) {
             (State::Restoring, _) => return None,
+            (State::Favoured(_), _) if self.precedence == Precedence::Yielding => {
+                YIELDING_FAVOURED_NICENESS
+            }
             (State::Favoured(_), _) => FAVOURED_NICENESS,
             (State::Usual, true) if !is_ahead && self.capture.1 < SLOW_CAPTURE => FAVOURED_NICENESS,
             (_, true) => STARVED_GREEDY_NICENESS,
@@ -186,12 +197,21 @@ mod tests {
     }
 
     #[test]
-    fn a_preferred_guest_weighs_more_until_it_no_longer_is() {
-        let mut priority = Priority::default();
-        priority.handle_restored(Duration::ZERO);
-        for (is_preferred, niceness) in [(true, FAVOURED_NICENESS), (false, USUAL_NICENESS)] {
-            priority.set_preferred(is_preferred);
-            assert_eq!(priority.poll_niceness(Duration::ZERO, false), Some(niceness));
+    fn a_preferred_guest_outweighs_one_that_yields_even_if_that_is_starved_or_computes() {
+        let niceness = |precedence, is_computing| {
+            let mut priority = Priority::default();
+            priority.handle_restored(Duration::ZERO);
+            priority.set_precedence(precedence);
+            if precedence == Precedence::Yielding {
+                priority.handle_long_wait(Duration::ZERO);
+            }
+            priority.poll_niceness(Duration::ZERO, is_computing)
+        };
+        for is_computing in [false, true] {
+            assert!(
+                niceness(Precedence::Preferred, false)
+                    < niceness(Precedence::Yielding, is_computing)
+            );
         }
     }
 

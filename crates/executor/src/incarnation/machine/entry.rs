@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftwood_protocol::turn::{Cause, Turn};
 use driftwood_protocol::{Boot, Frame, StreamId};
-use driftwood_worker::{Asking, Command, LinkId, Speech};
+use driftwood_worker::{Asking, Command, LinkId, Precedence, Speech};
 
 use super::{Incarnation, State};
 use crate::admission::{QUIET_AFTER, Stage};
@@ -26,7 +26,7 @@ pub struct Entry {
     leave: Option<Leave>,
     is_in_turn: bool,
     is_limited: bool,
-    pub is_preferred: bool,
+    pub precedence: Precedence,
     /// What the admission was last told, or has made of that.
     stage: Stage,
 }
@@ -88,9 +88,9 @@ impl Incarnation {
         self.command(Command::Admission(self.entry.asking()));
     }
 
-    pub(super) fn handle_preferred(&mut self, is_preferred: bool) {
-        self.entry.is_preferred = is_preferred;
-        self.command(Command::Preferred(is_preferred));
+    pub(super) fn handle_precedence(&mut self, precedence: Precedence) {
+        self.entry.precedence = precedence;
+        self.command(Command::Precedence(precedence));
     }
 
     /// Returns whether the frame is for a sleeper's next turn, and must wait with it.

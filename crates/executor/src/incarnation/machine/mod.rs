@@ -343,7 +343,7 @@ impl Incarnation {
             Mail::Waiting(anchor, waits) => self.handle_anchor_waiting(anchor, waits),
             Mail::LetIn => self.entry.handle_let_in(now),
             Mail::Limited(is_limited) => self.handle_limited(is_limited),
-            Mail::Preferred(is_preferred) => self.handle_preferred(is_preferred),
+            Mail::Precedence(precedence) => self.handle_precedence(precedence),
             Mail::Permit(permit) => self.handle_permit(permit),
             Mail::AccessKnown(anchor, version) => self.handle_access_known(anchor, version),
             Mail::WallClockSet => self.handle_wall_clock_set(),
