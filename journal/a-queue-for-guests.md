@@ -66,6 +66,8 @@ By our reading, it used over half a core whenever it caught up, and so lost its 
 **Charging a wake 40 ms of the load failed.** With 2,400 agents, of which many sleep, an executor served 28 of 80 turns a second. The waits show a wake's cost anyway, so the charge counted it twice, and a steady charge of 6% is as much as 30 ms of wait.
 A wake now counts only towards its app's share. Before, an app that did little but wake passed for a modest one, and never waited.
 
+Both losing designs are in the commit *Prefer the guests of apps that use little, and charge for wakes*.
+
 ## A slow journal
 
 Admission stopped while commits took 500 ms, and one quick commit then let the whole line in. Once commits have been slow for 3 s, the turns are now limited to seven tenths of those that were under way when that began.

@@ -310,6 +310,7 @@ impl Anchor {
         settings: AnchorSettings,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), Error> {
+        self.hub.questions.stand_alone();
         self.adopt(settings);
         self.follow_orders(mpsc::channel(1).1, drop, drop, shutdown).await
     }

@@ -22,6 +22,8 @@ const RELAYED_BYTE_TAKES: Duration = Duration::from_micros(1);
 
 pub struct Questions {
     uplink: OnceLock<mpsc::Sender<AnchorReport>>,
+    /// A successor's effects go on before it has an uplink, so the lack of that says nothing.
+    is_standalone: AtomicBool,
     apps: KeyedSemaphore<String>,
     /// An app's users count as one more program.
     programs: KeyedSemaphore<(String, Option<ProgramId>)>,
@@ -31,9 +33,9 @@ pub struct Questions {
 
 impl Questions {
     pub fn new() -> Self {
-        let (uplink, has_leader, new_leader) = Default::default();
+        let (uplink, is_standalone, has_leader, new_leader) = Default::default();
         let (apps, programs) = (KeyedSemaphore::new(1), KeyedSemaphore::new(1));
-        Self { uplink, apps, programs, has_leader, new_leader }
+        Self { uplink, is_standalone, apps, programs, has_leader, new_leader }
     }
 
     /// The uplink's end. Call it once.
@@ -43,8 +45,13 @@ impl Questions {
         receiver
     }
 
+    /// There will never be a leader to ask.
+    pub fn stand_alone(&self) {
+        self.is_standalone.store(true, Ordering::SeqCst);
+    }
+
     pub fn is_in_cluster(&self) -> bool {
-        self.uplink.get().is_some()
+        !self.is_standalone.load(Ordering::SeqCst)
     }
 
     pub fn has_leader(&self) -> bool {

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use driftwood_controller::view::Start;
-use driftwood_controller::{App, Command, Handle};
+use driftwood_controller::{App, Command};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -29,7 +29,7 @@ const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
 static LISTENER: LazyLock<Build> = LazyLock::new(|| Build::of(include_str!("listener.wat")));
 
-/// When each program's alarm last rang.
+/// When each program's alarm last rang, by the uid in its effects' keys.
 type Rings = Arc<Mutex<BTreeMap<String, Duration>>>;
 
 pub async fn play(operator: &Operator) {
@@ -55,15 +55,11 @@ pub async fn play(operator: &Operator) {
     join_all(calls.into_iter().map(speak)).await;
 
     let (calm_at, deadline) = (now(), now() + STALL_MAX);
-    for name in (0..ALARMS).map(|index| format!("alarm{index}")) {
-        while rings.lock().get(&name).is_none_or(|at| *at <= calm_at) {
-            if now() > deadline {
-                let inspect = async |leader: Handle| leader.inspect(&name).await;
-                let view = operator.retry("inspect a program", inspect).await;
-                return violate(format!("silent alarm: none since the overload in {view:?}"));
-            }
-            sleep(Duration::from_millis(500)).await;
+    while rings.lock().values().filter(|at| **at > calm_at).count() < ALARMS {
+        if now() > deadline {
+            return violate("silent alarm: it has not rung since the overload");
         }
+        sleep(Duration::from_millis(500)).await;
     }
 }
 
@@ -127,14 +123,14 @@ async fn converse(mut stream: Stream, rings: Rings) -> std::io::Result<()> {
     while stream.read_buf(&mut request).await? > 0 {
         let head = String::from_utf8_lossy(&request);
         let key = head.lines().find_map(|line| line.strip_prefix("Idempotency-Key: "));
-        let Some((name, _)) =
+        let Some((uid, _)) =
             key.filter(|_| head.ends_with("\r\n\r\n")).and_then(|it| it.split_once('-'))
         else {
             continue;
         };
         if rings
             .lock()
-            .insert(name.to_owned(), now())
+            .insert(uid.to_owned(), now())
             .is_some_and(|last| now() > last + 2 * ANSWERED_WITHIN)
         {
             tally("alarms that waited for a turn");
