@@ -359,12 +359,8 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Overload | Scenario::Histories => {
             unreachable!("another has been drawn in the place of each of these")
         }
-        Scenario::OverloadOfRequests
-        | Scenario::OverloadOfAlarms
-        | Scenario::Rewinds
-        | Scenario::Releases => {
-            unreachable!("it has programs of its own")
-        }
+        Scenario::Rewinds | Scenario::Releases => unreachable!("it has programs of its own"),
+        Scenario::OverloadOfRequests | Scenario::OverloadOfAlarms => unreachable!("likewise"),
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),
         Scenario::Random => random_faults(operator, None).await,
         Scenario::Replacements => replace_amid_faults(operator).await,
