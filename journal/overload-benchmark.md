@@ -39,6 +39,50 @@ One executor had four cores of a 32-core VM whose other cores were busy. Each st
 At the best goodput, Go's p99 is already about 2 s, and it passes 250 ms between 63% and 80% of that. So 80% of the capacity with a p99 of 250 ms is more than the old build managed at any load.
 The old load passed 1 at about two thirds of the best goodput.
 
+## The whole table
+
+This is the build with [a queue for guests](a-queue-for-guests.md), before the pacer counted other processes, against `b7b7bdf6`. Up to five rigs ran side by side on a 32-core VM that did nothing else, each on cores of its own.
+They slowed each other: the old build's best was 105 Go turns a second, and at least 138 on the development machine. Go had 2,400 programs and Python 800. **Everything ran once.**
+
+| | Go, HTTP | Go, WebSockets | Python, HTTP | Python, WebSockets | Aim |
+|---|---|---|---|---|---|
+| Capacity: the best goodput of either build, turns a second | 105 | 100 | 23 | 33 | |
+| Good turns at twice that, for five minutes | **77%** | **65%** | 104% | **68%** | 80% |
+| Tokens' delay at p99 meanwhile, ms | **275** | **794** | **398** | **1,450** | 250 |
+| Both, leaving out the minutes of a stall of 38 s | 89%; 200 to 229 | 80%; **263 to 302** | 118%; **288 to 316** | 86%; **302 to 331** | |
+| The slowest 503 in the sweep, s | 4.2 | 4.2 | 4.0 | 4.0 | 5 |
+| Back to normal after a spike, s | **22** | **over 25** | **23** | **over 25** | 10 |
+| A quiet app's p99 beside one that floods, ms | 55 | 115 | 40 | 79 | 250 |
+
+**The stall.** Each of the four long runs had one stretch with 503s that took 36 to 39 s. By the order in which they began, it was the same moment in all four clusters, and a fifth rig's generator died.
+We think that the VM ran out of memory, since a run on the development machine stalled for 21 s when that did. It was not shown. No run found a wrong, lost or repeated answer, or a refused request that reached its program.
+
+In the sweeps, of 13 s a step, a cell has the good turns of those offered, the p99 in ms, and `driftwood_load`.
+
+| | | | | | | | |
+|---|---|---|---|---|---|---|---|
+| Go, HTTP, before | 51 of 51; 79 | 85 of 85; 457 | 105 of 113; 1,445 | 37 of 134; 3,467 | 0 of 162; 6,310 | 0 of 200; 17,378 | 0 of 287; 28,840 |
+| Go, HTTP, after | 52 of 52; 145; 0.85 | 69 of 81; 331; 1.11 | 63 of 109; 288; 1.71 | 61 of 131; 316; 2.29 | 61 of 160; 275; 2.46 | 61 of 190; 251; 2.79 | 75 of 292; 209; 2.99 |
+| Go, WebSockets, before | 54 of 54; 110 | 85 of 86; 457 | 100 of 107; 1,000 | 20 of 133; 3,981 | 0 of 157; 7,586 | 0 of 197; 14,454 | 0 of 283; 21,878 |
+| Go, WebSockets, after | 54 of 54; 69; 0.80 | 83 of 83; 182; 0.95 | 84 of 106; 174; 1.19 | 81 of 132; 219; 1.39 | 89 of 161; 251; 1.50 | 90 of 191; 209; 1.48 | 92 of 287; 219; 1.62 |
+| Python, HTTP, before | 16 of 16; 832 | 23 of 26; 1,660 | 20 of 33; 2,754 | 5 of 41; 5,754 | 0 of 49; 9,120 | 0 of 59; 18,197 | 0 of 87; 22,909 |
+| Python, HTTP, after | 17 of 17; 275; 0.91 | 18 of 25; 550; 1.31 | 21 of 33; 417; 1.74 | 22 of 42; 331; 2.02 | 20 of 46; 380; 2.40 | 22 of 61; 331; 2.82 | 22 of 91; 347; 3.22 |
+| Python, WebSockets, before | 16 of 16; 58 | 24 of 27; 1,738 | 27 of 33; 2,399 | 25 of 44; 3,311 | 11 of 50; 5,495 | 1 of 62; 6,918 | 0 of 89; 12,589 |
+| Python, WebSockets, after | 15 of 15; 166; 0.84 | 22 of 25; 288; 1.07 | 25 of 35; 263; 1.26 | 24 of 43; 316; 1.52 | 25 of 50; 302; 1.63 | 28 of 59; 263; 1.56 | 33 of 88; 229; 1.64 |
+
+- The load rises with every step over HTTP. Over WebSockets it levels off near 1.5, and dips twice. It passes 1 between 50 and 77% of the capacity for Go over HTTP, by 76% for Python over WebSockets, and beyond 72% and 83% for the other two.
+- **Go over HTTP refused 11 tries a second at 77% of the capacity.** The old build's best comes with a p99 of 1 to 2.4 s, and admission gives those turns up: the new build's best in a sweep is lower in three of the four.
+- **A spike takes over 20 s to clear.** Refused users retry for up to 15 s, and at 70% of that capacity little room is left for them. Over WebSockets, the spike's messages cannot be refused, and must all be served.
+
+| Other scenarios | Result | Aim |
+|---|---|---|
+| One of three executors is lost at 65%, Go over HTTP | The longest silence was **3.9 s**, and the slowest 503 took **5.9 s**. Heirs' loads were within 7%. | 2 s; a fifth |
+| It returns empty | In the fourth 10 s its cores were as busy as the others'. | 30 s |
+| A second executor joins, Go over WebSockets and Python over HTTP | In the fourth 10 s the cores' use was within 1% and 6%, and 97% and 100% of turns were good. | 30 s |
+| The review's storm, on executors of one core | The quiet app's p99 was **794 ms** beside 1,500 starts, and **2.2 and 2.6 s** beside as many wakes. No woken user waited over 6 s. | 250 ms |
+
+In a storm, restores run at the weight of a preferred guest, and many at once. The next thing to try is a bound on the wakes that are under way for an app that yields, since [charging them to the load failed](a-queue-for-guests.md#other-apps).
+
 ## What has not been run
 
-[The sweep with admission](admitting-turns.md#before-and-after) ran only for Go over HTTP. The modes `twice`, `spike`, `flood` and `loss` have no figures from quiet cores yet.
+The review's check of one team beside another died in the stall, so the rule of busy guests has only the benchmark's `flood` behind it. Its five other checks, the loss with Python, and a slow journal on a real cluster were not run on this build.
