@@ -150,7 +150,7 @@ impl Cluster {
         }
         let looks = roll.probations.poll_looks(now);
         if aim.rollout.stopped.is_none() {
-            for id in roll.begin_tries(Pace::new(fleet, aim.rollout.at_once), fleet, now) {
+            for id in roll.begin_tries(Pace::new(fleet, aim.rollout), fleet, now) {
                 self.advance_try(app, id);
             }
         }

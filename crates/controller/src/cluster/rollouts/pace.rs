@@ -1,10 +1,13 @@
 //! How many programs may get a revision at a time. A rollout is background work, so it goes by the spare cores.
+//!
+//! A rollback does not, since users wait for it as for a failover, and the bad code may be what takes the cores.
 
 use std::collections::BTreeMap;
 
 use driftwood_protocol::Boot;
 
 use crate::cluster::fleet::{Executor, Fleet};
+use crate::records::Rollout;
 
 /// For an executor with cores to spare. Much of an upgrade is waiting for the journal and for commits.
 const PER_EXECUTOR: u16 = 4;
@@ -18,11 +21,13 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(fleet: &Fleet, at_once: Option<u16>) -> Self {
+    pub fn new(fleet: &Fleet, rollout: &Rollout) -> Self {
+        let at_once = rollout.at_once;
         let most = f64::from(at_once.unwrap_or(PER_EXECUTOR));
         #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is small")]
         let places = |it: &Executor| match it.is_short_of_memory() || !it.is_healthy() {
             true => 0,
+            false if rollout.is_rollback() => most as usize,
             false => (most * it.vitals.pressure.load.background_pace()).ceil() as usize,
         };
         let by_executor =

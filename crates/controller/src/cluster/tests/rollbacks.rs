@@ -104,6 +104,17 @@ fn a_program_that_the_new_code_kills_while_it_waits_for_its_rollback_comes_back_
 }
 
 #[test]
+fn a_rollback_goes_at_full_pace_with_no_cores_to_spare() {
+    let (mut world, _) = after_bad_release(20);
+    world.nodes.values_mut().for_each(|it| it.set_load(110));
+    world.pass(ms(100));
+    world.nodes.values_mut().for_each(|it| it.defers_orders = true);
+    world.ask(Command::Steer("chat".into(), Steer::Rollback(KEEP_STATE), None));
+    world.pass(ms(500));
+    assert_eq!(world.cluster.rollout("chat").unwrap().under_way, 8);
+}
+
+#[test]
 fn a_rollback_leaves_alone_programs_that_are_older_than_its_revision() {
     let mut world = World::with_programs(1, 1, 1);
     assert!(roll_back(&mut world, KEEP_STATE).unwrap_err().error.contains("no earlier revision"));
