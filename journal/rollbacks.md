@@ -22,3 +22,19 @@ The refuge stays, since it alone can name a fork's parent, and holders keep it.
 ## What is left
 
 A program that has never got past its start has no state to hand over and no moment to go back to. Starting it afresh under its id needs what its anchors remember of it, as a rewind carries that, on top of other code. It is listed.
+
+The forks that keep what is left stay until somebody removes them, each with a checkpoint. After the two rollbacks below, 1,000 small programs and their 2,000 forks had 14 GB in the store.
+
+## Measured
+
+One run, of 1,000 TypeScript programs with handlers on three executors with embedded stores, in the test profile's build. **Other work kept the machine's load average at 350 to 540 on 22 cores,** so the times are upper bounds and say little. The executors saw no spare cores, and each took one program at a time.
+
+| | Took | Result |
+|---|---|---|
+| `upgrade --app`, twice | 120 s and 106 s | 1,000 up to date |
+| `rollback --keep-state`, after the release had killed all | 181 s, where the aim is 120 | All 1,000 answered at their own URLs with every finished turn |
+| `rollback --rewind`, after a renamed field had emptied all | 308 s, with the disk nearly full | All 1,000 conversations were back, and 2,000 turns were left behind |
+| A 5% canary that killed every tenth program | | It stopped at 49 programs and 4 failures, and `promote` was refused |
+
+That run showed that a rollback was paced as background work, though its users are down. It now takes four programs on each executor whatever the load. What that gains has not been measured.
+While the executors had no room for copies, a few programs could not hand over for 40 s. They were listed as waiting, and the one that was followed got the old code with no further command.
