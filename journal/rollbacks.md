@@ -36,5 +36,9 @@ One run, of 1,000 TypeScript programs with handlers on three executors with embe
 | `rollback --rewind`, after a renamed field had emptied all | 308 s, with the disk nearly full | All 1,000 conversations were back, and 2,000 turns were left behind |
 | A 5% canary that killed every tenth program | | It stopped at 49 programs and 4 failures, and `promote` was refused |
 
-That run showed that a rollback was paced as background work, though its users are down. It now takes four programs on each executor whatever the load. What that gains has not been measured.
+With the sleepers' rig (`--release rollbacks`), at a load average of about 170, `rollback --keep-state` brought 1,000 killed C programs back in 50 s. That run was cut short during its second rollback.
+
+The first run showed that a rollback was paced as background work, though its users are down. It now takes four programs on each executor whatever the load. What that gains has not been measured.
 While the executors had no room for copies, a few programs could not hand over for 40 s. They were listed as waiting, and the one that was followed got the old code with no further command.
+
+A call that new code makes as it takes over counts as a timer's turn. So `--rewind` leaves every program of such a release paused, until `release`. Marking that first wake as a start would avoid it, and has not been tried.

@@ -24,3 +24,14 @@ A rollout that is replaced or stops withdraws its orders at once. A hand-over th
 ## The simulation
 
 The scenario `Releases` ships a sound, a fatal or a forgetful release, as a rollout or a canary, and rolls the bad ones back, with faults aimed at each step. Every answer of sound code must have every note that such code has taken.
+
+## Measured
+
+`python3 -m sleepers .. --programs 1000 --executors 3 --anchors 2 --store files --rest store --release rollout`, once, in the test profile's build, at a load average of 200 on 22 cores from other work. **The aim names 100,000 sleepers, and that has not been run.**
+
+The leader was stopped after a third. All 1,000 long sleepers had the new code after 80 s, with their counts intact. Each leader spent 15 s on its first three programs, which make no call, and the pace after that was about 35 a second.
+Fifty users of another app had a p99 of 75 ms, against 45 ms before, and the worst wait was 369 ms.
+
+An upgraded sleeper stays on its executor until it is put away again, which takes an hour by default. So a rollout of many more sleepers than the executors have memory for will fall to one program at a time. That is the first thing to look at in a full-size run.
+
+In one run of `driftwood-lab` with 10 streaming harnesses, executors and the controller were killed during rollouts, and no promise was broken.
