@@ -42,3 +42,5 @@ The first run showed that a rollback was paced as background work, though its us
 While the executors had no room for copies, a few programs could not hand over for 40 s. They were listed as waiting, and the one that was followed got the old code with no further command.
 
 A call that new code makes as it takes over counts as a timer's turn. So `--rewind` leaves every program of such a release paused, until `release`. Marking that first wake as a start would avoid it, and has not been tried.
+
+An independent review found that a rollback went to a revision which had been deployed and never rolled out, and whose handlers emptied the state. A deploy now keeps the way back if no program has the code that it replaces. If even one has, or the deploy is a canary, that revision is still where a rollback goes.

@@ -7,7 +7,7 @@ use driftwood_protocol::edition::Edition;
 use super::Cluster;
 use super::goals::Goal;
 use crate::Manifest;
-use crate::records::{App, Key, Revisions};
+use crate::records::{App, Key, Revision, Revisions};
 use crate::view::RefusalKind::{Conflict, Pending};
 use crate::view::{Refusal, RevisionView, Share};
 
@@ -45,7 +45,13 @@ impl Cluster {
         let is_new = old.as_ref().is_none_or(|it| it.current().app != app);
         let mut revisions = match old.clone() {
             Some(mut revisions) if is_new => {
-                revisions.deploy(app, self.now_ms());
+                // A rollback must not give programs code that was deployed in between, and that none has run.
+                let is_run = |it: &Revision| {
+                    self.fleet.cohorts(&name).any(|cohort| it.app.has_code_of(&cohort.spec))
+                };
+                let was_unused =
+                    !is_run(revisions.standard()) && revisions.before().is_some_and(is_run);
+                revisions.deploy(app, self.now_ms(), was_unused && canary.is_none());
                 revisions
             }
             revisions => revisions.unwrap_or_else(|| Revisions::first(app, Some(self.now_ms()))),

@@ -119,9 +119,11 @@ impl Revisions {
     }
 
     /// It replaces a canary, and not the revision that the canary was tried against.
-    pub fn deploy(&mut self, app: App, at_ms: u64) {
+    pub fn deploy(&mut self, app: App, at_ms: u64, keeps_way_back: bool) {
         let number = self.iter().map(|it| it.number).fold(0, u64::max) + 1;
-        self.back_to = Some(self.standard().number);
+        if !keeps_way_back {
+            self.back_to = Some(self.standard().number);
+        }
         self.end_canary();
         self.make_current(Revision { number, deployed_at_ms: Some(at_ms), app });
         while (self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX)

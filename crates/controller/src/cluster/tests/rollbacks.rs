@@ -119,11 +119,24 @@ fn a_rollback_leaves_alone_programs_that_are_older_than_its_revision() {
     let mut world = World::with_programs(1, 1, 1);
     assert!(roll_back(&mut world, KEEP_STATE).unwrap_err().error.contains("no earlier revision"));
     world.deploy("two");
+    world.start("middle").unwrap();
     world.deploy("three");
     world.start("new").unwrap();
     roll_back(&mut world, KEEP_STATE).unwrap();
     world.settled();
-    assert_eq!([world.running("one"), world.running("two")], [["p0"], ["new"]]);
+    assert_eq!(world.running("one"), ["p0"]);
+    assert_eq!(world.running("two"), ["middle", "new"]);
+}
+
+#[test]
+fn a_rollback_passes_over_a_revision_that_no_program_has_run() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.deploy("two");
+    world.deploy("three");
+    world.upgrade_app();
+    world.settled();
+    roll_back(&mut world, KEEP_STATE).unwrap();
+    assert_eq!((world.settled().revision, world.running("one").len()), (1, 1));
 }
 
 #[test]
