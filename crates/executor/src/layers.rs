@@ -33,6 +33,9 @@ pub enum LayerError {
     Store(#[from] Error),
     #[error("the checkpoint is corrupt: {0}")]
     Corrupt(#[from] Corrupt),
+    /// The lender has gone, or this machine could not take the bytes. That says nothing about them.
+    #[error("the transfer of its checkpoint broke off: {0}")]
+    Transfer(io::ErrorKind),
     #[error("part of its chain is neither on this executor nor in the store")]
     NotHeld,
     #[error("part of its chain cannot be read from this executor's disk just now")]
@@ -49,7 +52,7 @@ impl LayerError {
             Self::Store(error) => !matches!(error, Error::Unavailable(_) | Error::Unsupported(..)),
             Self::Corrupt(corrupt) => corrupt.is_damage(),
             Self::NotHeld => true,
-            Self::Unreadable | Self::Replaced => false,
+            Self::Transfer(_) | Self::Unreadable | Self::Replaced => false,
         }
     }
 }

@@ -219,7 +219,7 @@ impl Filling {
             Some(object) => retry_read(meters, auditor, object, fill).await?,
             None => retry(meters, fill).await?,
         };
-        Ok(written.map_err(Corrupt::from)?)
+        written.map_err(|error| LayerError::Transfer(error.kind()))
     }
 
     async fn try_fill(&self, run: Range<usize>, urgency: Urgency) -> Result<io::Result<()>, Error> {

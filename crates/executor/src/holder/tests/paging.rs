@@ -206,7 +206,8 @@ async fn a_holder_that_breaks_off_is_not_asked_again_and_the_store_takes_its_pla
     let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
     cluster.wires.cut();
 
-    assert!(touch(&layer).await.is_err());
+    let why = touch(&layer).await.unwrap_err().to_string();
+    assert_eq!(why, "the transfer of its checkpoint broke off: connection aborted");
     assert!(from_holder(&cluster, &heir, &owner).await.is_none());
     owner.fail_over(&heir);
     until(|| heir.has(&owner)).await;
