@@ -116,12 +116,12 @@ One anchor carried 250,000 events a second, though at its usual load its eight t
 
 | Try | Settings | What happened |
 |---|---|---|
-| 1 | The defaults | All nodes started at once, and [four anchors never finished their handshakes](bugs/an-anchor-never-finishes-a-fleets-handshakes.md). To free them we cut three off from 200 executors, which were then emptied. At a quarter of the rate, 156 executors were evicted in 20 s. Users waited for 16 s or more, and under 30. |
+| 1 | The defaults | All nodes started at once, and [four anchors never finished their handshakes](bugs/an-anchor-never-finishes-a-fleets-handshakes.md). To free them we cut three off from 200 executors, which were then emptied. At a quarter of the rate, 156 executors were evicted in 10 s. Users waited for 16 s or more, and under 30. |
 | 2 | The defaults. Executors started over 15 s | With nine labs running and the rest still starting, and no fault, [over 1,000 evictions in 100 s](bugs/a-full-fleet-evicts-itself.md). **All nine labs saw a stall of over 30 s, which breaks a promise.** |
 | 3 | The same with `--evict-after-ms 5000 --no-rebalance` | No wrong eviction. It reached the full load, and a rack of 20 executors with 2,666 programs was cut off. The tables are of this one. |
 
 **What was smaller than the mission:** the guest was the relay, and its heaps 2 to 6 MB for 50 to 200. The load was full for only about 30 s before the cut and 28 s after it, so not every program need have stored a checkpoint.
-Users and models were on their anchor's machine, without TLS. **Only 5 labs of 60 had verified their heaps when the time was up.** Those passed. The other 55 checked every event as it came and logged no breach, and their figures are from their logs of each second.
+Users and models were on their anchor's machine, without TLS. **Only 5 labs of 60 had verified their heaps when the time was up,** through [a bug of the lab](bugs/a-lab-asks-on-after-its-clock-has-stopped.md). Those passed. The other 55 checked every event as it came and logged no breach, and their figures are from their logs of each second.
 Four executors' machines left no record. Nothing below is extrapolated.
 
 ### Where the time goes
@@ -159,15 +159,24 @@ So an event costs what it did in the tenth. The journal and the metadata nodes h
 
 | | Cause | How we know |
 |---|---|---|
-| Starts | Waiting for others | There were 350 a second, for 320 in the tenth, though ten times as many were asked for at once. Executors were half idle. We did not find what bounds them. Each is a command with a TLS handshake of its own, and controllers used two cores each. |
+| Starts | Waiting for others | There were 350 a second, for 320 in the tenth, though ten times as many were asked for at once. Executors were half idle. See [below](#what-bounds-the-starts). |
 | Detection | Not traced | The last came 0.6 s after the timeout. The leader does not count time in which it is late itself. |
 | Restore | Probably slower machines | The last four programs were on two heirs, and spent 0.8 to 1.8 s reading the log, where the median was 0.17. One heir's host took 25%, and the other left no record. |
 | The slowest events | Slower machines | 16 machines of 252 lost over 40% of their time. The two labs with the lowest rates were on such. The most loaded executor read 1.39 where the median read 0.49, and with `--no-rebalance` nothing moved. |
 | After the loss | More work on a slower machine, we think | The longest delay of any user grew from 9 s to **25 s** by the end, and was still growing. The highest load was 1.58. |
 
+### What bounds the starts
+
+This is narrowed down to the way into the leader, and not proven. The likeness to the tenth is chance: there, 48 at a time at 150 ms each made the labs the limit. Here up to 480 were under way, so each took over a second.
+`status` mostly counted under 100 as starting, so the rest waited before they had a record, or for their answer. The pace of starts would have allowed 30,000 a second.
+
+Each start is a command with a TLS handshake of its own. **Half of the leader's samples were P-384 arithmetic,** which is 1.4 of its 2.8 cores, or 4 ms a start. A follower used 1.7 cores meanwhile.
+The leader's loop is a task on the same threads, and those waited 0.9 s for a core for each second that they ran. No function of the controller's own had over 2% in the second try, whose profile is otherwise alike.
+To tell handshakes from the loop, have each lab keep one connection for all its starts, and record the time between the leader's ticks.
+
 ## What stands in the way
 
-1. **Verdicts that the leader's own network can cause.** Nothing else matters at this size until that is mended. See [the bug](bugs/a-full-fleet-evicts-itself.md).
+1. **A busy leader stops reading executors' connections, and evicts them for the silence.** Nothing else matters at this size until that is mended. See [the bug](bugs/a-full-fleet-evicts-itself.md).
 2. **Dials that give up on a server which is busy with handshakes.** That is mended for [the metadata nodes](bugs/redials-keep-the-metadata-nodes-busy.md), and open for [anchors](bugs/an-anchor-never-finishes-a-fleets-handshakes.md).
 3. **The tail is the hosts'.** No machine that loses half its time can meet 50 ms, and a user cannot be moved off a slow anchor. The aim needs better machines to be tested at all.
 4. **CPU is three times its limit,** and three quarters of it is in workers and executors. In the tenth, the allocator had an eighth of an executor's own time.

@@ -79,4 +79,17 @@ mod tests {
         assert!(send(Input::Report(session, Report::Leaving)));
         assert_eq!((queues.messages.len(), queues.lists.len()), (1, LISTS_MAX));
     }
+
+    /// Its vitals would wait unread behind them: see `journal/bugs/a-full-fleet-evicts-itself.md`.
+    #[test]
+    #[should_panic = "a known issue"]
+    fn an_executors_leftovers_do_not_wait_for_other_nodes_lists() {
+        let (inbox, _queues) = Inbox::new();
+        let send = |input| inbox.send(Incoming::Input(input)).now_or_never().is_some();
+        for _ in 0..LISTS_MAX {
+            send(Input::AnchorReport(SessionId(1), AnchorReport::Witness(Vec::new())));
+        }
+        let leftovers = Input::Report(SessionId(2), Report::Leftovers(Vec::new()));
+        assert!(send(leftovers), "a known issue");
+    }
 }
