@@ -158,4 +158,5 @@ is written when its decision is made, so its figures are of that day. Current on
 - [A review of admission and quotas of turns](review-of-admission.md)
 - [A review of `[history]` and `trace`](review-of-history.md)
 - [A review of going back, and of the failover's record](review-of-going-back.md)
+- [A review of releases](review-of-releases.md)
 - [Every bug found](bugs/README.md)
