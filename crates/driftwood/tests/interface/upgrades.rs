@@ -231,7 +231,8 @@ fn a_roll_reports_a_program_that_fails_after_its_new_code_has_taken_over() -> Re
     let mut last =
         User::connect(&cluster.start("probe", "b", &[("FAIL_AFTER", String::new())])?, "anchor-0")?;
     last.ask("busy yes")?;
-    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    // `b` has a `FAIL_AFTER` of its own, and holds the roll open only if something else has changed.
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\nenv.CODE = 'new'\n{rule}"))?;
     let mut roll = cluster.command();
     let roll =
         roll.args(["upgrade", "--app", "probe", "--wait", "240"]).stdout(Stdio::piped()).spawn()?;

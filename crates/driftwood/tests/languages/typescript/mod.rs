@@ -32,7 +32,8 @@ fn typescripts_variables_are_carried_in_place_or_else_refused_by_name() -> Resul
     project.build()?;
     let (repository, sdk) = (guest::repository(), project.path("sdk"));
     let lock = fs::read(repository.join("sdk/js/package-lock.json"))?;
-    let mut toolchains = fs::read_dir(guest::toolchains())?.flatten().map(|it| it.path());
+    let toolchains = fs::read_dir(guest::toolchains())?.flatten().map(|it| it.path());
+    let mut toolchains = toolchains.filter(|it| it.join("complete").exists());
     let ours =
         toolchains.find(|it| fs::read(it.join("package-lock.json")).is_ok_and(|it| it == lock));
     output(Command::new("cp").arg("-r").arg(repository.join("sdk/js/.")).arg(&sdk))?;
