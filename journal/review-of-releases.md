@@ -38,7 +38,7 @@ Both also showed with no program started in between, and then even if every prog
 It was the same whether or not the programs took revision 3, and if that changed only `memory`. Deploying revision 1 again and then `rollback --rewind` returns to revision 2.
 `rewind NAME --before 1` says that the moment is not kept, although the manual says that those of the last two upgrades are. So no command that was tried gets the conversation back. With `[history]`, `rewind NAME --before TURN` did, one program at a time.
 
-A cure for both might be a rollback that names its revision, and by default takes each program to the one that it ran before.
+[A rollback can now name its revision](bugs/a-deploy-closed-the-way-back.md), and passes over one that differs only in `[upgrade]`.
 
 ### A wrong count
 

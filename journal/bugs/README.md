@@ -559,3 +559,4 @@ The independent reviews that found these were made by models.
 - [A resuming user's request that was cut passed its quota](a-cut-request-passed-its-quota.md)
 - [Users who all connected at once were reset](users-who-came-at-once-were-reset.md)
 - [A replaced anchor refused a call to a child](a-replaced-anchor-refused-a-call-to-a-child.md)
+- [A deploy closed the way back](a-deploy-closed-the-way-back.md)

@@ -51,7 +51,12 @@ impl Cluster {
                 };
                 let was_unused =
                     !is_run(revisions.standard()) && revisions.before().is_some_and(is_run);
-                revisions.deploy(app, self.now_ms(), was_unused && canary.is_none());
+                // Nor may it stop at a revision that differs only in `[upgrade]`, which would change no program.
+                let mut replaced = revisions.standard().app.clone();
+                replaced.manifest.upgrade.clone_from(&app.manifest.upgrade);
+                let is_same =
+                    replaced == app && revisions.canary().is_none() && revisions.before().is_some();
+                revisions.deploy(app, self.now_ms(), is_same || was_unused && canary.is_none());
                 revisions
             }
             revisions => revisions.unwrap_or_else(|| Revisions::first(app, Some(self.now_ms()))),

@@ -47,6 +47,11 @@ impl Revisions {
         self.get(self.back_to?)
     }
 
+    /// Where a rollback goes that may name its revision.
+    pub fn way_back(&self, to: Option<u64>) -> Option<&Revision> {
+        to.map_or(self.before(), |it| self.get(it).filter(|_| it <= self.current.number))
+    }
+
     /// What the app as a whole goes by. That is not yet the current one, while that is a canary.
     pub fn standard(&self) -> &Revision {
         self.canary().and(self.before()).unwrap_or(&self.current)
@@ -87,9 +92,10 @@ impl Revisions {
         self.rollout.take_if(|it| it.is_canary());
     }
 
-    /// Makes [`Self::before`] current.
-    pub fn go_back(&mut self) {
-        if let Some(index) = self.others.iter().position(|it| Some(it.number) == self.back_to) {
+    /// Makes this revision current.
+    pub fn go_back(&mut self, to: u64) {
+        self.back_to = Some(to);
+        if let Some(index) = self.others.iter().position(|it| it.number == to) {
             let before = self.others.remove(index);
             self.make_current(before);
         }

@@ -34,6 +34,8 @@ pub struct Rollback {
     pub rewind: bool,
     /// Whether the old code's handlers are given the state of the new code's.
     pub keep_state: bool,
+    /// An earlier revision, instead of the one before.
+    pub to: Option<u64>,
 }
 
 /// A part of an app's programs. In JSON it is a number of percent.

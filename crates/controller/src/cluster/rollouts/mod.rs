@@ -157,23 +157,25 @@ impl Cluster {
         )))
     }
 
-    /// Makes the revision before current. A repeat goes no further back.
+    /// Makes an earlier revision current. A repeat goes no further back.
     fn roll_back(
         &mut self,
         app: &str,
         revisions: &mut Revisions,
-        &Rollback { rewind, keep_state }: &Rollback,
+        &Rollback { rewind, keep_state, to }: &Rollback,
         to_all: Rollout,
     ) -> Result<Rollout, Refusal> {
         if rewind && keep_state {
             return Err(Invalid.because("a rollback cannot both rewind and keep the state"));
         }
-        let target = revisions.before().cloned().ok_or_else(|| {
+        let target = revisions.way_back(to).cloned().ok_or_else(|| {
+            let number = to.map(|it| format!(" {it}")).unwrap_or_default();
             Conflict
-                .because(format!("`{app}` has no earlier revision to go back to"))
+                .because(format!("`{app}` has no earlier revision{number} to go back to"))
                 .help(format!("see `driftwood history {app}`"))
         })?;
-        let from = match revisions.rollout().filter(|it| it.revision == to_all.revision) {
+        let is_repeated = |it: &&Rollout| [it.revision, target.number] == [to_all.revision; 2];
+        let from = match revisions.rollout().filter(is_repeated) {
             Some(&Rollout { kind: RolloutKind::Rollback { from, .. }, .. }) => from,
             _ => to_all.revision,
         };
@@ -194,7 +196,7 @@ impl Cluster {
                 ));
         }
         self.bind_secrets(&target.app.manifest)?;
-        revisions.go_back();
+        revisions.go_back(target.number);
         Ok(rollout)
     }
 }

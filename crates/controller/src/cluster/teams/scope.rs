@@ -23,9 +23,9 @@ impl Cluster {
             Command::Deploy(app) | Command::DeployCanary(app, _) => {
                 self.check_manifest(grant, &app.manifest)
             }
-            Command::Steer(app, Steer::Rollback(_), _) => {
+            Command::Steer(app, Steer::Rollback(how), _) => {
                 grant.check(app)?;
-                let before = self.apps.revisions(app)?.before();
+                let before = self.apps.revisions(app)?.way_back(how.to);
                 before.map_or(Ok(()), |it| self.check_manifest(grant, &it.app.manifest))
             }
             Command::RemoveApp(app) | Command::Steer(app, ..) => grant.check(app),

@@ -11,8 +11,8 @@ use crate::cluster::{Answer, Command, Steer, keep};
 use crate::records::App;
 use crate::view::{Hitch, ProgramState, Refusal, Rollback};
 
-const KEEP_STATE: Rollback = Rollback { rewind: false, keep_state: true };
-const REWIND: Rollback = Rollback { rewind: true, keep_state: false };
+const KEEP_STATE: Rollback = Rollback { rewind: false, keep_state: true, to: None };
+const REWIND: Rollback = Rollback { rewind: true, keep_state: false, to: None };
 
 fn roll_back(world: &mut World, how: Rollback) -> Result<Answer, Refusal> {
     world.steer(Steer::Rollback(how))
@@ -137,6 +137,45 @@ fn a_rollback_passes_over_a_revision_that_no_program_has_run() {
     world.settled();
     roll_back(&mut world, KEEP_STATE).unwrap();
     assert_eq!((world.settled().revision, world.running("one").len()), (1, 1));
+}
+
+#[test]
+fn a_rollback_passes_over_a_revision_that_differs_only_in_its_plan() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.deploy("two");
+    world.start("between").unwrap();
+    let mut app = world.cluster.sound_app("chat").unwrap();
+    app.manifest.upgrade = Some(Default::default());
+    world.command(Command::Deploy(app)).unwrap();
+    world.upgrade_app();
+    world.settled();
+    roll_back(&mut world, Rollback::default()).unwrap();
+    assert_eq!((world.settled().revision, world.running("one").len()), (1, 2));
+}
+
+#[test]
+fn a_rollback_that_names_its_revision_reaches_the_state_from_before_a_failed_fix() {
+    for has_taken_fix in [false, true] {
+        let (mut world, layers) = after_bad_release(1);
+        outlive_refuge(&mut world, "p0");
+        world.deploy("fix");
+        if has_taken_fix {
+            world.upgrade_app();
+            world.settled();
+        }
+        let refusal = roll_back(&mut world, Rollback { to: Some(4), ..REWIND }).unwrap_err();
+        assert!(refusal.error.contains("no earlier revision 4"), "{}", refusal.error);
+        for rewound in [1, 0] {
+            roll_back(&mut world, Rollback { to: Some(1), ..REWIND }).unwrap();
+            let rollout = world.settled();
+            assert_eq!((rollout.revision, rollout.rewound), (1, rewound));
+        }
+        let program = world.inspect("p0");
+        assert_eq!(
+            (&*program.module.0, &program.history.parent().unwrap().checkpoint.layers),
+            ("one", &layers)
+        );
+    }
 }
 
 #[test]

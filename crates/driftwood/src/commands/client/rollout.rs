@@ -47,15 +47,24 @@ pub struct Rollback {
     /// Give the old code's handlers the state that the new code's have written
     #[arg(long, conflicts_with = "rewind")]
     keep_state: bool,
+    /// Go to this revision of `driftwood history`, instead of the one before
+    #[arg(long, value_name = "REVISION")]
+    to: Option<u64>,
     #[command(flatten)]
     format: Format,
 }
 
 impl Rollback {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let Self { app, rewind, keep_state, format } = self;
-        steer(client, &app, &Steer::Rollback(view::Rollback { rewind, keep_state }), None, format)
-            .await
+        let Self { app, rewind, keep_state, to, format } = self;
+        steer(
+            client,
+            &app,
+            &Steer::Rollback(view::Rollback { rewind, keep_state, to }),
+            None,
+            format,
+        )
+        .await
     }
 }
 
