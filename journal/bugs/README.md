@@ -560,3 +560,4 @@ The independent reviews that found these were made by models.
 - [Users who all connected at once were reset](users-who-came-at-once-were-reset.md)
 - [A replaced anchor refused a call to a child](a-replaced-anchor-refused-a-call-to-a-child.md)
 - [A deploy closed the way back](a-deploy-closed-the-way-back.md)
+- [The way back from an upgrade passed for a leak](the-way-back-from-an-upgrade-passed-for-a-leak.md)

@@ -52,6 +52,14 @@ pub fn history_in_record(value: &[u8]) -> Option<driftwood_protocol::History> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.history)
 }
 
+/// Likewise the segments that it keeps so that an upgrade can be undone.
+pub fn hand_over_segments_in_record(
+    value: &[u8],
+) -> Option<Vec<driftwood_protocol::past::Segment>> {
+    let record = records::decode::<records::ProgramRecord>(value).ok()?;
+    Some(record.archive.hand_over_segments().cloned().collect())
+}
+
 /// Likewise its owner, if it has one, and its standbys.
 pub fn holders_in_record(value: &[u8]) -> Option<Vec<driftwood_protocol::Boot>> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.holders().collect())

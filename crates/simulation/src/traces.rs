@@ -68,7 +68,9 @@ pub async fn judge(operator: &Operator) {
     }
     let began = now();
     for (name, user) in operator.programs().into_iter().filter(|_| keeping == Keeping::Briefly) {
-        while let Some(key) = segments(operator, user.program).pop() {
+        let is_due =
+            |key: &String| !operator.cluster.hand_over_segments(user.program).contains(key);
+        while let Some(key) = segments(operator, user.program).into_iter().find(is_due) {
             if now() > began + EXPIRED_WITHIN {
                 violate(format!("leak: `{key}` of {name} outlives its `keep`"));
             }

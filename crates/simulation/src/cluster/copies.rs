@@ -84,6 +84,15 @@ impl Cluster {
         self.metadata.keys("programs").into_iter().filter_map(history).collect()
     }
 
+    /// The keys of the segments that its saved record keeps for a day, so that an upgrade can be undone.
+    pub fn hand_over_segments(&self, program: ProgramId) -> Vec<String> {
+        let is_its = |key: &String| Subject::of_key(key) == Some(Subject::Program(program));
+        let key = self.metadata.keys("programs").into_iter().find(is_its);
+        let record = key.and_then(|key| self.metadata.roles().last_record(&key));
+        let kept = record.and_then(|it| driftwood_controller::hand_over_segments_in_record(&it));
+        kept.iter().flatten().map(|it| it.key(program)).collect()
+    }
+
     /// The layers of each checkpoint that is made of the program's, for a fork too.
     fn checkpoints(&self, of: ProgramId) -> Vec<Vec<Layer>> {
         let histories = self.histories();

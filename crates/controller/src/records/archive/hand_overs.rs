@@ -3,7 +3,7 @@
 //! A history's [refuge](driftwood_protocol::refuge) has the same moment, but only for two checkpoints, since it keeps
 //! a part of a log from being trimmed. A point's records are copied to the store, so it can stay for a day.
 
-use driftwood_protocol::past::Point;
+use driftwood_protocol::past::{Point, Segment};
 use driftwood_protocol::refuge::OldCode;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,11 @@ impl Archive {
     pub fn hand_overs(&self) -> impl Iterator<Item = (&String, Option<&OldCode>)> {
         let points = self.points.iter().rev();
         points.filter_map(|it| Some((&it.point.uid, it.hand_over.as_ref()?.old_code.as_ref())))
+    }
+
+    pub fn hand_over_segments(&self) -> impl Iterator<Item = &Segment> {
+        let kept = self.points.iter().filter(|it| it.hand_over.is_some());
+        kept.flat_map(|it| &it.point.lineage.segments)
     }
 
     /// Leaves those that are too old by then to `[history]`.
