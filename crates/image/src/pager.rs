@@ -163,6 +163,12 @@ impl Paging {
         Ok(())
     }
 
+    /// Those that [`Self::set_backing`] has loaded when they are missing. After an eager restore they begin
+    /// beyond the baseline.
+    pub fn evictable_pages(&self, backing: &Backing) -> Range<usize> {
+        self.0.holes.baseline_bytes() / PAGE_BYTES..backing.memory_bytes / PAGE_BYTES
+    }
+
     /// Makes `pages` missing.
     ///
     /// # Safety

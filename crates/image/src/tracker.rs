@@ -207,7 +207,7 @@ impl Tracker {
     pub fn back_with(&mut self, backing: Backing, evict: bool) {
         let Detector::Paged(paging) = &self.detector else { return };
         let Some(index) = self.tips.iter().position(|(id, _)| *id == backing.tip) else { return };
-        let pages = self.baseline_bytes / PAGE_BYTES..backing.memory_bytes / PAGE_BYTES;
+        let pages = paging.evictable_pages(&backing);
         if (evict || paging.has_backing()) && paging.set_backing(backing.into()).is_ok() {
             self.tips.drain(..index);
             self.eviction.end_round();

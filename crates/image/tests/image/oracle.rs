@@ -184,6 +184,21 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
     memory.tracker().check().unwrap();
 }
 
+#[test]
+fn a_page_that_was_grown_before_an_eager_restore_is_not_lost_to_eviction() {
+    let data = module_data(1);
+    let mut memory = Memory::start(&data, Mode::Fastest);
+    memory.grow(PAGE_BYTES);
+    let base = memory.capture(&[]).encode();
+    let image = Image::open(vec![base.clone()]).unwrap();
+    let mut memory = Memory::restore(&data, &image, Mode::Fastest).unwrap();
+    memory.fill(7);
+    let top = memory.capture(&[]).encode();
+    memory.back_with(&[base, top], true);
+    memory.evict();
+    assert!(memory.iter().all(|byte| *byte == 7));
+}
+
 proptest! {
     #[test]
     fn a_memory_survives_any_mix_of_writes_growth_merges_evictions_and_restores(
