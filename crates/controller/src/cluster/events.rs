@@ -8,7 +8,7 @@ use driftwood_protocol::wall_clock::WallClock;
 
 use super::fleet::{Departure, Executor, Program};
 use crate::detector::Detector;
-use crate::view::{Ending, Event, Failover, Recovered};
+use crate::view::{Cause, Ending, Event, Failover, Recovered};
 
 const EVENTS_MAX: usize = 2_048;
 const TEXT_BYTES_MAX: usize = 1_024;
@@ -83,6 +83,9 @@ impl Events {
             recovered: Vec::new(),
         };
         let text = match ending {
+            Ending::Lost(Cause::Silent) if detector.is_mute(executor.boot) => {
+                "was evicted: its connection fell silent, though its heartbeats arrived".into()
+            }
             Ending::Lost(cause) => format!("was evicted: {cause}"),
             _ => "was evicted: its machine gave it too little CPU time".into(),
         };

@@ -156,6 +156,8 @@ pub struct Policy {
     pub trust_metadata: bool,
     /// How many programs a new leader states again in each tick, to their owners and standbys.
     pub restated_per_tick: usize,
+    /// How much of the time between two ticks the leader may spend on nodes' lists. It reads at least one.
+    pub lists_share: Duration,
 }
 
 impl Default for Policy {
@@ -165,6 +167,7 @@ impl Default for Policy {
             rebalance: true,
             trust_metadata: false,
             restated_per_tick: 2_000,
+            lists_share: TICK / 2,
         }
     }
 }
@@ -396,6 +399,10 @@ impl Cluster {
             archiving: Default::default(),
             events: Events::default(),
         }
+    }
+
+    pub fn policy(&self) -> Policy {
+        self.leader.policy
     }
 
     /// Says what the wall clock reads. A drain keeps the time that it has left.

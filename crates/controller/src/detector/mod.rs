@@ -7,6 +7,9 @@
 //! A fourth sign depends on nobody else: that an executor follows orders. One that does not would not
 //! release a program either, so only a seal can take them from it.
 //!
+//! An executor whose heartbeats arrive while its connection is silent is *mute*. It cannot be given orders, so it
+//! fails too. But if those of several racks are, it is more likely the leader that does not read them.
+//!
 //! Short [pauses] add up. An executor that alone keeps having them is *slow*. If most do, they are
 //! *starved*, and each is given far longer for everything.
 //!
@@ -169,6 +172,7 @@ impl Detector {
         let counts = !self.hears_nobody();
         self.nodes.values_mut().for_each(|node| node.handle_tick(counts));
         self.doubt_shared_silence();
+        self.doubt_shared_muteness();
         self.watch_logs();
         self.watch_pauses(since_last);
         self.set_timer(Duration::ZERO);
@@ -194,6 +198,14 @@ impl Detector {
         if self.is_silence_shared() {
             let silent = self.nodes.values_mut().filter(|node| !node.is_heard());
             silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
+        }
+    }
+
+    fn doubt_shared_muteness(&mut self) {
+        let mut racks = self.nodes.values().filter(|it| it.is_mute()).filter_map(Node::rack);
+        if racks.next().is_some_and(|first| racks.any(|it| it != first)) {
+            let mute = self.nodes.values_mut().filter(|it| it.is_mute());
+            mute.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
         }
     }
 
@@ -256,6 +268,11 @@ impl Detector {
     /// How much of its time it has lately lost to pauses.
     pub fn paused_percent(&self, boot: Boot) -> u64 {
         self.nodes.get(&boot).map_or(0, |node| node.pauses.percent())
+    }
+
+    /// Whether its heartbeats arrive, while nothing does on its connection.
+    pub fn is_mute(&self, boot: Boot) -> bool {
+        self.nodes.get(&boot).is_some_and(Node::is_mute)
     }
 
     /// Whether it is connected and on time, so that what it last reported can be relied on.

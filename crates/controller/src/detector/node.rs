@@ -13,6 +13,9 @@ use super::pauses::Pauses;
 use super::{Kind, Verdict};
 use crate::view::Cause;
 
+/// An executor's vitals are overdue after this long. It leaves time to see whether others' are too.
+const MUTE_AFTER: Duration = Duration::from_nanos_u128(CONTROL_SILENCE_MAX.as_nanos() / 3);
+
 /// A message that shows a node to be alive.
 #[derive(Clone, Copy)]
 pub struct Sign {
@@ -37,6 +40,8 @@ pub struct Node {
     counted_to: Duration,
     /// Its silence in whole ticks, leaving out heartbeats that came as datagrams.
     control_silence: Duration,
+    /// The whole ticks since its last heartbeat, whether or not that counted.
+    heartbeat_silence: Duration,
     /// Until then, its silence or a dropped connection may be the leader's fault.
     doubted_until: Duration,
     /// How long its log had waited for a commit at its last heartbeat, and for contact with the journal.
@@ -64,6 +69,7 @@ impl Node {
             // A leader's first tick comes at once.
             counted_to: TICK,
             control_silence: Duration::ZERO,
+            heartbeat_silence: Duration::MAX,
             doubted_until,
             commit_wait: Duration::ZERO,
             contact_wait: Duration::ZERO,
@@ -121,6 +127,7 @@ impl Node {
     }
 
     pub fn handle_heartbeat(&mut self, log: LogProgress, sign: Sign) {
+        self.heartbeat_silence = Duration::ZERO;
         if self.control_silence <= CONTROL_SILENCE_MAX {
             self.end_silence(sign);
             self.commit_wait = Duration::from_millis(log.stalled_ms);
@@ -141,6 +148,7 @@ impl Node {
             self.count_silence(TICK);
             self.control_silence += TICK;
         }
+        self.heartbeat_silence = self.heartbeat_silence.saturating_add(TICK);
         self.counted_to = Duration::ZERO;
     }
 
@@ -210,6 +218,11 @@ impl Node {
     pub fn is_heard(&self) -> bool {
         let limit = if self.rack().is_some() { SUSPECT_AFTER } else { ANCHOR_SUSPECT_AFTER };
         (self.is_connected || self.is_expected) && self.silence < limit
+    }
+
+    /// Whether its heartbeats arrive, while nothing does on its connection.
+    pub fn is_mute(&self) -> bool {
+        self.control_silence > MUTE_AFTER && self.heartbeat_silence <= SUSPECT_AFTER
     }
 
     pub fn lacks_commit(&self) -> bool {

@@ -207,6 +207,27 @@ fn heartbeats_keep_an_executor_alive_through_a_stuck_connection_but_not_for_ever
 }
 
 #[test]
+fn executors_of_several_racks_that_go_mute_in_turn_are_given_the_benefit_of_the_doubt() {
+    let mut fleet = Fleet::new(30, 3);
+    for executor in 0..10 {
+        fleet.set(executor..executor + 1, Behaviour::HeartbeatsOnly);
+        fleet.pass(ms(100));
+    }
+    fleet.pass(ms(9_000));
+    // One that dies meanwhile is no less quickly found.
+    fleet.set(20..21, Behaviour::Silent);
+    assert_eq!(fleet.ms_until(20, SILENT), 250);
+    assert_eq!(fleet.ms_until(0, SILENT), 2_750);
+}
+
+#[test]
+fn a_rack_that_goes_mute_is_not() {
+    let mut fleet = Fleet::new(6, 3);
+    [0, 3].into_iter().for_each(|it| fleet.set(it..it + 1, Behaviour::HeartbeatsOnly));
+    assert_eq!([fleet.ms_until(0, SILENT), fleet.ms_until(3, SILENT)], [3_250, 0]);
+}
+
+#[test]
 fn an_executor_that_alone_cannot_reach_the_journal_is_suspected_and_then_fails() {
     for executors in [2, 3, 300] {
         let mut fleet = Fleet::new(executors, 3);

@@ -1,60 +1,105 @@
-//! The queues in which nodes' messages wait for the leader.
+//! The queue in which nodes' messages wait for the leader.
 //!
-//! A tick comes after all that may show a node to be alive, or a backlog would look like silence. Anchors'
-//! lists of programs, and executors' lists of files, show nothing of the kind and grow with the cluster. So they have
-//! a queue of their own, which the leader reads only while it has nothing else to do, and no verdict waits for them.
+//! A tick comes only once it is empty, so that a backlog does not look like silence. That holds only while each
+//! session's reader waits for nothing but this queue. So the leader takes [lists](super::lists) out of it like any
+//! message and sets them aside, and each session has its own room for those: no node's lists hold up another's vitals.
+
+use std::sync::Arc;
 
 use driftwood_protocol::control::{AnchorReport, Report};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
+use super::lists::List;
 use super::session::Incoming;
-use crate::cluster::Input;
+use crate::cluster::{Input, SessionId};
 
 const MESSAGES_MAX: usize = 4_096;
+/// Enough to ask about 50,000 programs, or to name half a million.
+const ANCHORS_LISTS_BYTES_MAX: usize = 4 << 20;
+/// Every executor may relay the same list.
+const RELAYED_LISTS_BYTES_MAX: usize = 256 << 10;
 /// Enough for the files of a million long sleepers.
-const LISTS_MAX: usize = 1_024;
+const LEFTOVERS_BYTES_MAX: usize = 256 << 20;
 
-/// The sessions' end.
-#[derive(Clone)]
-pub struct Inbox {
-    messages: mpsc::Sender<Incoming>,
-    lists: mpsc::Sender<Input>,
+pub fn channel() -> (mpsc::Sender<Incoming>, mpsc::Receiver<Incoming>) {
+    mpsc::channel(MESSAGES_MAX)
 }
 
-/// The leader's end.
-pub struct Queues {
-    pub messages: mpsc::Receiver<Incoming>,
-    pub lists: mpsc::Receiver<Input>,
+/// One session's end.
+pub struct Inbox {
+    session: SessionId,
+    messages: mpsc::Sender<Incoming>,
+    anchors_lists: Room,
+    relayed_lists: Room,
+    leftovers: Room,
+}
+
+/// An executor has more leftovers unread than there is room for. It names them afresh on its next connection.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Overrun;
+
+/// Bytes that a session may have in unread lists.
+struct Room {
+    free: Arc<Semaphore>,
+    bytes_max: usize,
+}
+
+impl Room {
+    fn new(bytes_max: usize) -> Self {
+        Self { free: Arc::new(Semaphore::new(bytes_max)), bytes_max }
+    }
+
+    /// A list that is larger than all the room takes all of it.
+    fn share(&self, bytes: usize) -> u32 {
+        u32::try_from(bytes.min(self.bytes_max)).expect("no room is so large")
+    }
 }
 
 impl Inbox {
-    pub fn new() -> (Self, Queues) {
-        let (messages, lists) = (mpsc::channel(MESSAGES_MAX), mpsc::channel(LISTS_MAX));
-        let queues = Queues { messages: messages.1, lists: lists.1 };
-        (Self { messages: messages.0, lists: lists.0 }, queues)
+    pub fn new(session: SessionId, messages: mpsc::Sender<Incoming>) -> Self {
+        Self {
+            session,
+            messages,
+            anchors_lists: Room::new(ANCHORS_LISTS_BYTES_MAX),
+            relayed_lists: Room::new(RELAYED_LISTS_BYTES_MAX),
+            leftovers: Room::new(LEFTOVERS_BYTES_MAX),
+        }
     }
 
-    /// Waits for room, unless an executor only relays the message. The anchor will repeat such a one, and
-    /// the executor's own reports must not wait behind it.
     pub async fn send(&self, message: Incoming) {
-        match message {
-            Incoming::Input(
-                list @ Input::Report(
-                    _,
-                    Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..),
-                ),
-            ) => {
-                _ = self.lists.try_send(list);
+        _ = self.messages.send(message).await;
+    }
+
+    /// Passes on what a node has said in so many bytes. Only an anchor ever waits for room, and only for its own.
+    pub async fn send_report(&self, message: Incoming, bytes: usize) -> Result<(), Overrun> {
+        let Incoming::Input(input) = message else {
+            self.send(message).await;
+            return Ok(());
+        };
+        let bytes = bytes + size_of::<List>();
+        let take = |room: &Room| room.free.clone().try_acquire_many_owned(room.share(bytes)).ok();
+        let room = match &input {
+            Input::Report(_, Report::Leftovers(_)) => take(&self.leftovers).ok_or(Overrun)?,
+            Input::Report(_, Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..)) => {
+                // The anchor repeats these.
+                let Some(room) = take(&self.relayed_lists) else { return Ok(()) };
+                room
             }
-            Incoming::Input(
-                list @ (Input::AnchorReport(
-                    _,
-                    AnchorReport::Inquire(_) | AnchorReport::Witness(_) | AnchorReport::LookUp(..),
-                )
-                | Input::Report(_, Report::Leftovers(_))),
-            ) => _ = self.lists.send(list).await,
-            message => _ = self.messages.send(message).await,
-        }
+            Input::AnchorReport(
+                _,
+                AnchorReport::Inquire(_) | AnchorReport::Witness(_) | AnchorReport::LookUp(..),
+            ) => {
+                let room = &self.anchors_lists;
+                let taken = room.free.clone().acquire_many_owned(room.share(bytes)).await;
+                taken.expect("it is never closed")
+            }
+            _ => {
+                self.send(Incoming::Input(input)).await;
+                return Ok(());
+            }
+        };
+        self.send(Incoming::List(List { session: self.session, input, room })).await;
+        Ok(())
     }
 }
 
@@ -64,32 +109,77 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::cluster::SessionId;
+
+    const ANCHOR: SessionId = SessionId(1);
+    const EXECUTOR: SessionId = SessionId(2);
+
+    /// A leader that takes every message at once, and reads no list.
+    struct Leader {
+        messages: mpsc::Receiver<Incoming>,
+        lists: Vec<List>,
+        others: usize,
+    }
+
+    impl Leader {
+        fn with<const N: usize>(sessions: [SessionId; N]) -> (Self, [Inbox; N]) {
+            let (sender, messages) = channel();
+            let inboxes = sessions.map(|it| Inbox::new(it, sender.clone()));
+            (Self { messages, lists: Vec::new(), others: 0 }, inboxes)
+        }
+
+        /// None if the reader would have to wait.
+        fn hear(&mut self, from: &Inbox, it: Input, bytes: usize) -> Option<Result<(), Overrun>> {
+            let sent = from.send_report(Incoming::Input(it), bytes).now_or_never();
+            match self.messages.try_recv() {
+                Ok(Incoming::List(list)) => self.lists.push(list),
+                Ok(_) => self.others += 1,
+                Err(_) => {}
+            }
+            sent
+        }
+    }
+
+    fn witness(anchor: SessionId) -> Input {
+        Input::AnchorReport(anchor, AnchorReport::Witness(Vec::new()))
+    }
+
+    fn leftovers() -> Input {
+        Input::Report(EXECUTOR, Report::Leftovers(Vec::new()))
+    }
 
     #[test]
     fn no_number_of_lists_comes_before_a_tick_or_holds_up_an_executors_own_reports() {
-        let (inbox, queues) = Inbox::new();
-        let send = |input| inbox.send(Incoming::Input(input)).now_or_never().is_some();
-        let (session, programs) = (SessionId(1), Vec::new());
-        assert!(send(Input::AnchorReport(session, AnchorReport::Inquire(programs.clone()))));
-        assert!(send(Input::Report(session, Report::Leftovers(Vec::new()))));
+        let (mut leader, [executor]) = Leader::with([EXECUTOR]);
         for _ in 0..2 * MESSAGES_MAX {
-            assert!(send(Input::Report(session, Report::Inquire(Boot(1), programs.clone()))));
+            let relayed = Input::Report(EXECUTOR, Report::Inquire(Boot(1), Vec::new()));
+            assert_eq!(leader.hear(&executor, relayed, 100), Some(Ok(())));
         }
-        assert!(send(Input::Report(session, Report::Leaving)));
-        assert_eq!((queues.messages.len(), queues.lists.len()), (1, LISTS_MAX));
+        let relayed = leader.lists.len();
+        assert_eq!(relayed, RELAYED_LISTS_BYTES_MAX / (100 + size_of::<List>()));
+        assert_eq!(leader.hear(&executor, leftovers(), 100), Some(Ok(())));
+        let leaving = Input::Report(EXECUTOR, Report::Leaving);
+        assert_eq!(leader.hear(&executor, leaving, 100), Some(Ok(())));
+        assert_eq!((leader.others, leader.lists.len()), (1, relayed + 1));
     }
 
     /// Its vitals would wait unread behind them: see `journal/bugs/a-full-fleet-evicts-itself.md`.
     #[test]
-    #[should_panic = "a known issue"]
     fn an_executors_leftovers_do_not_wait_for_other_nodes_lists() {
-        let (inbox, _queues) = Inbox::new();
-        let send = |input| inbox.send(Incoming::Input(input)).now_or_never().is_some();
-        for _ in 0..LISTS_MAX {
-            send(Input::AnchorReport(SessionId(1), AnchorReport::Witness(Vec::new())));
-        }
-        let leftovers = Input::Report(SessionId(2), Report::Leftovers(Vec::new()));
-        assert!(send(leftovers), "a known issue");
+        let other = SessionId(3);
+        let (mut leader, [anchor, executor, second]) = Leader::with([ANCHOR, EXECUTOR, other]);
+        while leader.hear(&anchor, witness(ANCHOR), 20).is_some() {}
+        assert!(leader.lists.len() > MESSAGES_MAX, "a burst of users must fit");
+        assert_eq!(leader.hear(&executor, leftovers(), 20), Some(Ok(())));
+        assert_eq!(leader.hear(&second, witness(other), 20), Some(Ok(())));
+
+        leader.lists.swap_remove(0);
+        assert_eq!(leader.hear(&anchor, witness(ANCHOR), 20), Some(Ok(())));
+    }
+
+    #[test]
+    fn an_executor_does_not_even_wait_for_its_own_leftovers() {
+        let (mut leader, [executor]) = Leader::with([EXECUTOR]);
+        assert_eq!(leader.hear(&executor, leftovers(), 2 * LEFTOVERS_BYTES_MAX), Some(Ok(())));
+        assert_eq!(leader.hear(&executor, leftovers(), 20), Some(Err(Overrun)));
     }
 }

@@ -3,6 +3,7 @@
 mod census;
 mod heartbeat_port;
 mod inbox;
+mod lists;
 mod lobby;
 mod quota;
 mod session;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 pub use self::heartbeat_port::HeartbeatPort;
 use self::inbox::Inbox;
+use self::lists::Lists;
 pub use self::lobby::{Callers, Lobby};
 pub use self::session::announce;
 use self::session::{AnyOrder, Caller, Greeted, Incoming, Outgoing};
@@ -32,10 +34,12 @@ use crate::cluster::{Cluster, DisconnectReason, Input, Output, RequestId, Sessio
 use crate::election::ToFollower;
 use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
-use crate::{Answer, Leadership, Stores};
+use crate::{Answer, Leadership, Stores, metrics};
 
 const CALLS_MAX: usize = 256;
 const BATCH_MAX: usize = 256;
+/// For how long lists are read before the leader looks for more urgent work.
+const LISTS_SLICE: Duration = Duration::from_millis(5);
 /// A copy that has met its original exits even if the journal is down.
 const LAST_SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SESSIONS_MAX: usize = 8_192;
@@ -94,6 +98,7 @@ pub struct LeaderTerm {
     urgent: JoinSet<Done>,
     background: JoinSet<Done>,
     sessions: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
+    lists: Lists,
     /// Each caller, and the commit that will show that we led when it called.
     replies: BTreeMap<RequestId, (u64, Respond<Answer>)>,
     /// Answers that wait for such a commit. None waits for longer than it takes to notice an outage.
@@ -113,6 +118,7 @@ impl LeaderTerm {
         let term = writer.term();
         Self {
             cluster_id,
+            lists: Lists::new(cluster.policy().lists_share),
             cluster,
             term,
             changes: writer.changes(),
@@ -164,13 +170,14 @@ impl LeaderTerm {
         heartbeats: &mut HeartbeatPort,
         leadership: &watch::Sender<Leadership>,
     ) -> Result<Infallible, Deposed> {
-        let (inbox, mut queues) = Inbox::new();
+        let (inbox, mut messages) = inbox::channel();
         let (call_sender, mut calls) = mpsc::channel(CALLS_MAX);
         let mut unpublished = Some(Calls(call_sender));
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         self.await_losses(Vec::new());
         let (mut received, mut may_accept) = (Vec::new(), true);
+        let mut ticked_at = self.clock.now();
         loop {
             while let Some(output) = self.cluster.poll_output() {
                 self.perform(output)?;
@@ -181,7 +188,7 @@ impl LeaderTerm {
             }
             let verdict_due =
                 self.cluster.verdict_due_at().map(|it| sleep_until(self.clock.instant(it)));
-            // See `inbox` for what comes before a tick, and what after.
+            // See `inbox` and `lists` for what comes before a tick, and what after.
             let done = tokio::select! {
                 biased;
                 Some(done) = self.urgent.join_next() => done,
@@ -190,13 +197,19 @@ impl LeaderTerm {
                     self.serve(std::future::ready(greeted), inbox.clone());
                     continue;
                 }
-                _ = queues.messages.recv_many(&mut received, BATCH_MAX) => Ok(Done::Nothing),
+                _ = messages.recv_many(&mut received, BATCH_MAX) => Ok(Done::Nothing),
                 Some(done) = self.background.join_next() => done,
-                _ = ticks.tick() => {
+                _ = ticks.tick(), if !self.lists.are_owed() => {
                     may_accept = true;
+                    ticked_at = self.note_tick(ticked_at);
+                    self.lists.handle_tick();
                     Ok(Done::Input(Input::Tick))
                 }
                 Some(()) = OptionFuture::from(verdict_due) => Ok(Done::Input(Input::VerdictDue)),
+                () = std::future::ready(()), if self.lists.are_due() => {
+                    self.read_lists().await;
+                    Ok(Done::Nothing)
+                }
                 socket = listener.accept(), if may_accept => {
                     may_accept = socket.is_ok();
                     let socket = socket.ok().filter(|_| self.sessions.len() < SESSIONS_MAX);
@@ -206,12 +219,6 @@ impl LeaderTerm {
                     continue;
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
-                Some(list) = queues.lists.recv() => {
-                    self.cluster.handle(self.clock.now(), list);
-                    // Sockets and timers get their turn, however many lists wait.
-                    tokio::task::yield_now().await;
-                    Ok(Done::Nothing)
-                }
             };
             self.cluster.set_wall(self.clock.wall(), self.clock.now());
             for (heartbeat, age) in heartbeats.waiting() {
@@ -222,11 +229,39 @@ impl LeaderTerm {
         }
     }
 
+    /// Returns the time.
+    fn note_tick(&self, last_at: Duration) -> Duration {
+        let now = self.clock.now();
+        let waited = self.lists.next_waits_since().map_or(Duration::ZERO, |it| now - it);
+        metrics::TICK_GAPS.observe((now - last_at).as_secs_f64());
+        metrics::LISTS_WAITING.set(self.lists.len() as f64);
+        metrics::LISTS_WAIT.set(waited.as_secs_f64());
+        now
+    }
+
+    async fn read_lists(&mut self) {
+        let began = self.clock.now();
+        let mut now = began;
+        while now < began + LISTS_SLICE
+            && let Some(list) = self.lists.poll()
+        {
+            self.cluster.handle(now, list);
+            let before = std::mem::replace(&mut now, self.clock.now());
+            self.lists.handle_read(now - before);
+        }
+        // Sockets and timers get their turn, however many lists wait.
+        if self.lists.len() > 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+
     fn handle_incoming(&mut self, received: &mut Vec<Incoming>) -> Result<(), Deposed> {
         for message in received.drain(..) {
             match message {
                 Incoming::Input(input) => self.cluster.handle(self.clock.now(), input),
+                Incoming::List(list) => self.lists.set_aside(list, self.clock.now()),
                 Incoming::End(session, reason) => {
+                    self.lists.forget(session);
                     self.sessions.remove(&session);
                     self.cluster.handle(self.clock.now(), Input::Disconnected(session, reason));
                 }
@@ -296,17 +331,17 @@ impl LeaderTerm {
         self.last_id
     }
 
-    fn greet(&mut self, caller: Caller, inbox: Inbox) {
+    fn greet(&mut self, caller: Caller, inbox: mpsc::Sender<Incoming>) {
         self.serve(session::greet(self.cluster_id, caller), inbox);
     }
 
     fn serve(
         &mut self,
         greeted: impl Future<Output = Option<Greeted>> + Send + 'static,
-        inbox: Inbox,
+        inbox: mpsc::Sender<Incoming>,
     ) {
         let (id, cluster, term) = (SessionId(self.next_id()), self.cluster_id, self.term);
-        let (sender, outgoing) = mpsc::unbounded_channel();
+        let (inbox, (sender, outgoing)) = (Inbox::new(id, inbox), mpsc::unbounded_channel());
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
             let reason = match greeted.await {
@@ -413,5 +448,12 @@ impl LeaderTerm {
         if let Some(sender) = self.sessions.get(&session) {
             _ = sender.send(message);
         }
+    }
+}
+
+impl Drop for LeaderTerm {
+    fn drop(&mut self) {
+        metrics::LISTS_WAITING.set(0.0);
+        metrics::LISTS_WAIT.set(0.0);
     }
 }

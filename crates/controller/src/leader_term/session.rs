@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::inbox::Inbox;
+use super::lists::List;
 use super::quota::Permit;
 use crate::cluster::{DisconnectReason, Input, SessionId};
 use crate::election::{FromFollower, ToFollower};
@@ -55,9 +56,9 @@ pub async fn announce(
     timeout(GREETING_TIMEOUT, exchange).await?
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly all of them are inputs")]
 pub enum Incoming {
     Input(Input),
+    List(List),
     Follower { session: SessionId, name: String, says: FromFollower },
     Successor(Term),
     End(SessionId, DisconnectReason),
@@ -215,7 +216,10 @@ async fn listen<R: DeserializeOwned>(
                 if let Some(permit) = permit {
                     permit.pay_for_message(inbound.last_message_bytes()).await;
                 }
-                inbox.send(input(report)).await;
+                if inbox.send_report(input(report), inbound.last_message_bytes()).await.is_err() {
+                    tracing::warn!("hanging up on an executor that has too many lists unread");
+                    return DisconnectReason::Deliberate;
+                }
             }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, "hanging up on a node that sent an invalid message");
