@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use self::deletions::Unproved;
 use self::workers::Workers;
 use crate::guest::Build;
-use crate::history::{History, Impairment};
+use crate::history::{History, Impairment, Refusals};
 use crate::stores::{CacheDisk, Catalog, Disk, Metadata, Objects, Service};
 use crate::world::{self, Host, Pid, chance, net, now};
 
@@ -57,6 +57,7 @@ pub struct Cluster {
     /// The scale of users' and servers' pauses.
     pub tempo_ms: u64,
     pub lulls: Lulls,
+    pub refusals: Refusals,
     /// An executor that computes wrongly.
     flawed: Option<Host>,
     /// Racks are dealt over so many.
@@ -106,6 +107,9 @@ impl Cluster {
         let (metadata_service, store_service) =
             (Service::new(Host::Metadata), Service::new(Host::Store));
         let flawed = (may_be_flawed && chance::one_in(12)).then_some(Host::Executor(0));
+        let refusals = Refusals::default();
+        let computer =
+            || Computer { workers: Workers::new(refusals.clone()), ..Computer::default() };
         let cluster = Arc::new(Self {
             metadata: Metadata::new(metadata_service.clone()),
             catalog: Catalog::new(metadata_service.clone()),
@@ -129,7 +133,8 @@ impl Cluster {
                 idle_age: chance::millis(1_000..8_000),
                 ..Rolling::default()
             },
-            machines: Mutex::new(hosts.iter().map(|&host| (host, Computer::default())).collect()),
+            machines: Mutex::new(hosts.iter().map(|&host| (host, computer())).collect()),
+            refusals: refusals.clone(),
             controller_keys: Mutex::default(),
             unproved: Mutex::default(),
             history: Mutex::new(History::new(hosts.clone(), flawed.is_some())),

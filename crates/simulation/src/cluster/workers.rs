@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use driftwood_protocol::ProgramId;
+use driftwood_protocol::stream::Frame;
 use driftwood_runtime::Artifact;
 use driftwood_worker::{Command, Connection, Event, InProcess, Launcher, Sample, Template};
 use parking_lot::Mutex;
 
+use crate::history::Refusals;
 use crate::world::moments::{Moment, announce, announce_drop};
 use crate::world::{chance, current, now, tally};
 
 /// All the workers of one machine.
 #[derive(Clone, Default)]
-pub struct Workers(Arc<Mutex<Vec<Weak<Mutex<Fate>>>>>);
+pub struct Workers(Arc<Mutex<Vec<Weak<Mutex<Fate>>>>>, Refusals);
 
 #[derive(Default)]
 struct Fate {
@@ -25,6 +27,7 @@ struct Fate {
     executor: Option<Waker>,
     program: Option<ProgramId>,
     is_live: bool,
+    refusals: Refusals,
 }
 
 impl Drop for Fate {
@@ -34,6 +37,10 @@ impl Drop for Fate {
 }
 
 impl Workers {
+    pub fn new(refusals: Refusals) -> Self {
+        Self(Arc::default(), refusals)
+    }
+
     /// Launches as `launcher` does, where [`Self::harm`] can reach the workers.
     pub fn launcher(&self, launcher: InProcess) -> Arc<dyn Launcher> {
         Arc::new(Harmable(launcher, self.clone()))
@@ -77,6 +84,7 @@ impl Template for Harmable<Arc<dyn Template>> {
 
     fn start(&self) -> io::Result<Box<dyn Connection>> {
         let (fate, mut all) = (Arc::<Mutex<Fate>>::default(), self.1.0.lock());
+        fate.lock().refusals = self.1.1.clone();
         all.retain(|fate| fate.strong_count() > 0);
         all.push(Arc::downgrade(&fate));
         Ok(Box::new(Harmable(self.0.start()?, fate)))
@@ -120,7 +128,10 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
         match fate {
             Fate { is_killed: true, .. } => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
             Fate { stopped_until, .. } if now() < *stopped_until => Poll::Pending,
-            Fate { .. } => self.0.poll_event(cx).map_ok(|event| {
+            Fate { refusals, .. } => self.0.poll_event(cx).map_ok(|event| {
+                if let Event::Frame(.., Frame::Data { bytes, .. }) = &event {
+                    refusals.handle_output(bytes);
+                }
                 if matches!(event, Event::TookOver) {
                     announce(Moment::JournalsSuccessor, current().host);
                 }

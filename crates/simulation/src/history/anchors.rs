@@ -101,13 +101,10 @@ impl History {
         drains.chain(ending).any(|drain| overlap(&drain, &time))
     }
 
-    /// Why it may have answered a user with 503.
+    /// Why it may have answered a user with 503, other than for admission.
     pub fn explain_refusal(&self, anchor: Pid, time: &Range<Duration>) -> Option<Cause> {
         if self.was_draining(anchor, time) {
             return Some(Cause::AnchorDraining);
-        }
-        if time.start < self.overloaded_until {
-            return Some(Cause::Overload);
         }
         let due_at = self.anchors.processes[&anchor].started_at + REGISTERED_WITHIN;
         let is_new = time.start < self.impairments.informed_by(anchor.host, due_at)

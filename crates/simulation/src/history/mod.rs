@@ -10,6 +10,7 @@ mod changes;
 mod effects;
 mod impairments;
 mod programs;
+mod refusals;
 mod resumed_answers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub use self::effects::{Attempt, EffectId, Outcome};
 use self::impairments::Impairments;
 pub use self::impairments::{Impairment, Needs};
 use self::programs::ProgramHistory;
+pub use self::refusals::Refusals;
 use crate::guest::Record;
 use crate::traces::Keeping;
 use crate::world::{Host, tally, violate};
@@ -58,6 +60,8 @@ pub struct History {
     pub traps_often: bool,
     /// Until when executors have room for only a turn or two each. Set before any starts.
     pub overloaded_until: Duration,
+    /// Whether leaders read only one list in each tick. Set before any starts.
+    pub reads_lists_slowly: bool,
     /// Whether most users can resume.
     pub has_resuming_users: bool,
     /// Whether the model's streams can be taken up again, and those that it has begun.
@@ -86,6 +90,7 @@ impl History {
             all_listen: false,
             has_slow_bases: false,
             traps_often: false,
+            reads_lists_slowly: false,
             has_resuming_users: false,
             has_resuming_model: false,
             resumable_answers: Vec::new(),

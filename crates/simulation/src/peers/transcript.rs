@@ -47,11 +47,14 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    pub fn new(program: ProgramId, credential: &str) -> Self {
+    /// Each of `headers` ends its line.
+    pub fn new(program: ProgramId, credential: &str, headers: &str) -> Self {
         let upgrade = "Host: anchor\r\nConnection: Upgrade\r\nUpgrade: websocket";
         Self {
             program,
-            outbox: format!("GET /{credential}/ HTTP/1.1\r\n{upgrade}\r\n\r\n").as_str().into(),
+            outbox: format!("GET /{credential}/ HTTP/1.1\r\n{headers}{upgrade}\r\n\r\n")
+                .as_str()
+                .into(),
             close_reason: None,
             pings: VecDeque::new(),
             is_upgraded: false,

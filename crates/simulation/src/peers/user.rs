@@ -100,11 +100,16 @@ impl User {
             (Either::Left(stream), None)
         };
         let (reader, writer) = tokio::io::split(stream);
-        let transcript = Transcript::new(self.program, &self.credential);
+        let is_overloaded = now() < self.cluster.history().overloaded_until;
+        let (number, header) =
+            is_overloaded.then(|| self.cluster.refusals.number_request()).unzip();
+        let transcript =
+            Transcript::new(self.program, &self.credential, &header.unwrap_or_default());
         let received = BytesMut::with_capacity(1024);
         let mut visit = Visit {
             user: self,
             anchor,
+            number,
             connected_at: now(),
             reader,
             writer,
@@ -131,6 +136,8 @@ impl User {
 struct Visit<'a> {
     user: &'a User,
     anchor: Pid,
+    /// That of its request, in an overload.
+    number: Option<u32>,
     connected_at: Duration,
     reader: ReadHalf<Either<Stream, DuplexStream>>,
     writer: WriteHalf<Either<Stream, DuplexStream>>,
@@ -403,6 +410,9 @@ impl Visit<'_> {
             (End::Closed, None) => {
                 return self.report_violation("false end: its connection was closed cleanly");
             }
+            (_, Some(CloseReason::Refused(503))) if self.is_refused_by_admission() => {
+                Some(Cause::Overload)
+            }
             // A program that is exiting, with any code, accepts nobody.
             (_, Some(CloseReason::Refused(503))) => {
                 history.explain_refusal(anchor, &time).or_else(|| {
@@ -431,6 +441,11 @@ impl Visit<'_> {
                 self.transcript.close_reason, time.start
             )),
         }
+    }
+
+    /// Call it after a 503, whose body is then all that is left unread.
+    fn is_refused_by_admission(&self) -> bool {
+        self.number.is_some_and(|it| self.user.cluster.refusals.handle_503(it, &self.received))
     }
 
     fn report_violation(&self, wrong: &str) {
