@@ -22,6 +22,7 @@ mod guest;
 mod history;
 mod interrupted_failovers;
 mod last_copies;
+mod long_lists;
 mod long_sleeps;
 mod lost_holders;
 mod nemesis;

@@ -311,6 +311,8 @@ pub async fn play(scenario: Option<Scenario>) {
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
     cluster.history().keeping = keeping;
+    cluster.history().reads_lists_slowly =
+        matches!(scenario, Scenario::Trial(Trial::LongLists { .. }));
     if is_overloaded {
         cluster.history().overloaded_until = overload::LASTS;
     }

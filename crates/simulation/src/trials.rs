@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_controller::view::{NodeRole, NodeState};
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::millis;
-use driftwood_protocol::timeouts::LOG_SLOW_AFTER;
+use driftwood_protocol::timeouts::{LEFTOVERS_EVERY, LOG_SLOW_AFTER};
 
 use crate::cluster::Cluster;
 use crate::faults::Fault;
@@ -51,6 +51,11 @@ pub enum Trial {
     },
     /// One executor is cut off from the bookies, and from nothing else.
     CutFromJournal,
+    /// The leader reads one list in each tick, and has thousands waiting for so long that every executor adds one.
+    LongLists {
+        /// Whether one executor is paused after that.
+        has_victim: bool,
+    },
 }
 
 impl Trial {
@@ -61,6 +66,11 @@ impl Trial {
         }
         sleep(SETTLED_AFTER + chance::millis(0..1_000)).await;
         let mut seen = living_executors(operator).await;
+        if let Self::LongLists { .. } = self {
+            let until = now() + LEFTOVERS_EVERY + TROUBLE_LASTS;
+            crate::long_lists::flood(operator.cluster.leaders()[0].0, until);
+            sleep(LEFTOVERS_EVERY).await;
+        }
         let began = operator.cluster.wall(operator.cluster.leaders()[0].0);
         let until = self.begin(operator);
         let lags = match self {
@@ -119,7 +129,10 @@ impl Trial {
                 let length = chance::millis(500..millis(length));
                 bookies.into_iter().for_each(|it| nemesis.inject(Fault::Pause, it, length));
             }
-            Self::PausedExecutor { .. } => nemesis.inject(Fault::Pause, victim, length),
+            Self::PausedExecutor { .. } | Self::LongLists { has_victim: true } => {
+                nemesis.inject(Fault::Pause, victim, length)
+            }
+            Self::LongLists { has_victim: false } => {}
             Self::CutFromJournal => {
                 bookies.into_iter().for_each(|it| nemesis.block(victim, it, [true, true], length));
                 cluster.time_log_wait(victim);

@@ -133,6 +133,10 @@ impl Cluster {
             // With so few, a new leader gives orders before it has asked about every program, as in a large cluster.
             policy: Policy {
                 restated_per_tick: if crate::world::chance::one_in(2) { 1 } else { usize::MAX },
+                lists_share: match self.history().reads_lists_slowly {
+                    true => Duration::ZERO,
+                    false => Policy::default().lists_share,
+                },
                 ..Policy::default()
             },
             vault: guest::vault(),
