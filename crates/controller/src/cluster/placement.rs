@@ -10,7 +10,7 @@ use super::Cluster;
 use super::fleet::{Departure, Program};
 use super::placer::{self, Duty, WhyNot, Wish};
 use super::policies::shedding::{self, Round};
-use super::policies::{Proposal, evacuation, load_sharing, recovery, requests};
+use super::policies::{Proposal, evacuation, recovery, requests};
 use crate::view::RefusalKind::{Overloaded, Unavailable};
 use crate::view::{Ending, Refusal};
 
@@ -178,8 +178,11 @@ impl Cluster {
 
     /// Begins one move, if any is due.
     fn share_load(&mut self, giver: Boot) -> Option<()> {
-        let (wish, millicores) =
-            load_sharing::next_move(self.fleet.executor(giver)?, &self.fleet, self.now)?;
+        let (wish, millicores) = self.policies.load_sharing.next_move(
+            self.fleet.executor(giver)?,
+            &self.fleet,
+            self.now,
+        )?;
         let taker = self.grant(&wish).ok()?;
         self.policies.load_sharing.handle_move(giver, self.now);
         self.fleet.executor_mut(taker)?.history.expect(millicores);

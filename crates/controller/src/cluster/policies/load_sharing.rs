@@ -37,60 +37,91 @@ const CANDIDATES_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct LoadSharing {
-    /// The executors that are giving programs away, and until when.
-    givers: BTreeMap<Boot, Duration>,
+    givers: BTreeMap<Boot, Giving>,
+    /// The executors that have just joined, and may take programs.
+    newcomers: Vec<Boot>,
+}
+
+/// An executor is giving programs away.
+#[derive(Default)]
+struct Giving {
+    until: Duration,
+    /// Whether it has been near its limit. Any other gives only to newcomers, or one of those would set a whole
+    /// fleet moving.
+    is_to_anybody: bool,
 }
 
 impl LoadSharing {
     /// The fullest comes first, since all compete for the same takers' few places.
     pub fn givers(&mut self, fleet: &Fleet, now: Duration) -> Vec<Boot> {
         let first_at = fleet.executors().values().map(|it| it.joined_at).min().unwrap_or(now);
-        let is_new = |it: &Executor| {
+        let is_new = |it: &&Executor| {
             it.joined_at > first_at + TOGETHER_WITHIN && now < it.joined_at + NEW_FOR
         };
-        let least_load = |among: &dyn Fn(&Executor) -> bool| {
-            let takers = fleet.executors().values().filter(|it| may_take(it) && among(it));
-            takers.map(|it| it.history.load_with(0.0)).fold(f64::INFINITY, f64::min)
-        };
-        let (of_all, of_new) = (least_load(&|_| true), least_load(&|it| is_new(it)));
-        let uneven = fleet.executors().values().filter(|it| {
-            let least = if it.history.is_near_capacity() { of_all } else { of_new };
-            let load = it.history.load_with(0.0);
-            load >= IDLE_LOAD && least < load * BEGINS_UNDER
+        let takers = Vec::from_iter(fleet.executors().values().filter(|it| may_take(it)));
+        let newcomers = Vec::from_iter(takers.iter().copied().filter(is_new));
+        let [of_all, of_new] = [&takers, &newcomers].map(|all| {
+            all.iter().map(|it| it.history.load_with(0.0)).fold(f64::INFINITY, f64::min)
         });
-        self.givers.extend(uneven.map(|it| (it.boot, now + GIVES_FOR)));
-        self.givers.retain(|_, until| now < *until);
+        self.newcomers = newcomers.into_iter().map(|it| it.boot).collect();
+        for it in fleet.executors().values() {
+            let (load, is_near_capacity) =
+                (it.history.load_with(0.0), it.history.is_near_capacity());
+            let least = if is_near_capacity { of_all } else { of_new };
+            if load >= IDLE_LOAD && least < load * BEGINS_UNDER {
+                let giving = self.givers.entry(it.boot).or_default();
+                giving.until = now + GIVES_FOR;
+                giving.is_to_anybody |= is_near_capacity;
+            }
+        }
+        self.givers.retain(|_, giving| now < giving.until);
         let mut givers = Vec::from_iter(self.givers.keys().filter_map(|it| fleet.executor(*it)));
         givers.sort_by(|one, other| by_load(other, one, 0.0));
         givers.into_iter().map(|it| it.boot).collect()
     }
 
     pub fn handle_move(&mut self, giver: Boot, now: Duration) {
-        self.givers.insert(giver, now + GIVES_FOR);
+        self.givers.entry(giver).and_modify(|it| it.until = now + GIVES_FOR);
+    }
+
+    /// The giver's next move, and how many millicores go with it.
+    pub fn next_move(&self, giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish, f64)> {
+        match self.givers.get(&giver.boot)?.is_to_anybody {
+            true => next_move(giver, fleet.executors().values(), fleet, now),
+            false => next_move(
+                giver,
+                self.newcomers.iter().filter_map(|it| fleet.executor(*it)),
+                fleet,
+                now,
+            ),
+        }
     }
 }
 
-/// The giver's next move, and how many millicores go with it.
-pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish, f64)> {
+fn next_move<'a>(
+    giver: &Executor,
+    takers: impl Iterator<Item = &'a Executor>,
+    fleet: &Fleet,
+    now: Duration,
+) -> Option<(Wish, f64)> {
     // One that is short of memory must give its largest programs first.
     if !giver.is_healthy() || giver.vitals.memory.percent_with(0) >= SHED_PERCENT {
         return None;
     }
     let (load, millicores) = (giver.history.load_with(0.0), giver.history.millicores_per_program());
-    let takers = fleet.executors().values().filter(|it| {
+    let bytes = giver.vitals.memory_bytes / giver.awake().max(1) as u64;
+    let room = Room::new(bytes, ROOMY_PERCENT);
+    let takers = takers.filter(|it| {
         it.history.load_with(millicores) < FILLED_LOAD.min(load * ENDS_AT)
             // A dearer one takes only what a cheap one has no room for.
             && (load >= SPARE_LOAD || it.price() <= giver.price())
+            && placer::has_place_for_shed(it)
             && may_take(it)
+            && room.is_on(it)
     });
-    let mut takers = Vec::from_iter(takers);
-    takers.sort_by(|one, other| by_load(one, other, millicores));
+    let taker = takers.min_by(|one, other| by_load(one, other, millicores))?.boot;
 
     let running = || fleet.each(giver.owned()).filter(|it| it.activity == Activity::Running);
-    let bytes = giver.vitals.memory_bytes / giver.awake().max(1) as u64;
-    let room = Room::new(bytes, ROOMY_PERCENT);
-    let has_place = |it: &&Executor| placer::has_place_for_shed(it) && room.is_on(it);
-    let taker = takers.into_iter().find(has_place)?.boot;
     let free = || running().filter(|it| may_shed_for_cpu(it, fleet, now));
     // A program whose copy is there already costs the giver least.
     let candidates = free().filter(|it| it.has_copy_on(taker)).chain(free());

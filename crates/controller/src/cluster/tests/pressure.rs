@@ -172,3 +172,24 @@ fn two_overloaded_executors_get_the_same_relief_from_one_that_joins() {
     let loads = ["e0", "e1", "e2"].map(|name| world.load(name));
     assert!(loads[0].abs_diff(loads[1]) <= 6 && loads[2] >= 50, "{loads:?}");
 }
+
+/// One that was evicted by mistake joins again at once, and must not set a whole fleet moving.
+#[test]
+fn executors_with_room_to_spare_give_only_to_the_one_that_has_joined() {
+    let mut world = World::with_programs(4, 4, 400);
+    pass_with_demand(&mut world, 1, 90);
+    let mut running = |name| BTreeSet::from_iter(world.node(name).running().map(|it| it.program));
+    let (dear, others) = (running("e0"), ["e1", "e2", "e3"].map(|it| (it, running(it))));
+    for second in 0..60 {
+        if second == 30 {
+            world.boot("e4", "r4");
+        }
+        world.measure_loads(|id| if dear.contains(&id) { 7 } else { 3 });
+        world.pass(secs(1));
+    }
+    assert!(world.load("e4") > 40, "{}", world.load("e4"));
+    for (name, had) in others {
+        let gained = world.node(name).running().filter(|it| !had.contains(&it.program)).count();
+        assert_eq!(gained, 0, "on {name}");
+    }
+}
