@@ -13,7 +13,20 @@ And on the manual's own path, where a dry run is followed by a second deploy tha
 
 **Tests.** `a_rollback_that_names_its_revision_reaches_the_state_from_before_a_failed_fix` and `a_rollback_passes_over_a_revision_that_differs_only_in_its_plan`.
 
-## What is left
+## A rollback to code that only later programs had run
 
-Without `--to`, a rollback still goes to a revision that was never rolled out, if a program was started on it. That is "the revision before", as the command promises. It could refuse instead when programs came from different revisions, but so would then most rollbacks of an app that is deployed daily.
-The dashboard's button takes no revision.
+That fix left a loss. Two programs run revision 1. Revision 2 is deployed, and only a third program starts on it. All three are upgraded to 3. A plain `rollback --keep-state` then gave the first two to revision 2, whose handlers emptied them.
+
+| Option | Verdict |
+|---|---|
+| Each program goes back to the revision that it left | It saves the first two, and still empties the third, whose state had never been through revision 2's handlers. `--keep-state` would vouch for several revisions without naming any. A program's origin is also forgotten after a day. `--rewind` does go this way, since no handler runs. |
+| Go to the oldest origin | The third program gets code that it has never run. |
+| Read the origins from the programs' records | It decodes every packed sleeper in one step of the leader, and knows nothing after a day. |
+| **Each revision notes where its programs came from, and a rollback refuses unless that is its target** | Chosen. The note is written with the first hand-over from each revision, so it has at most ten entries, and an upgrade by name or by a canary counts too. |
+
+The refusal names the revisions, and offers `--to` and `--rewind`. The cost is one more command for an app whose programs came from several revisions, even if only one straggler did. An app that is rolled out after each deploy is not asked.
+A program that was started on the bad code has no origin, and goes to the revision that it would otherwise have been started on.
+
+The command now also says which revision has become current, since after a deployed fix it had answered only "1 up to date". The dashboard has a field for the revision.
+
+**Tests.** `a_rollback_gives_no_program_code_that_it_has_never_run_unless_that_is_named` and the three after it, and `a_rollback_to_code_that_only_a_later_program_has_run_is_refused_and_can_name_another` with real processes.

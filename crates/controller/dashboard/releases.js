@@ -17,8 +17,8 @@ const STRAGGLERS_SHOWN = 50;
 const COMMANDS = {
   upgrade: ["Upgrade all", "upgrade", {}, "All its programs will get the current revision."],
   promote: ["Promote", "promote", {}, "All its programs will get the canary's revision."],
-  rollback: ["Roll back", "rollback", {}, "Its programs will take their state to the revision before. Failed ones lose their last turn."],
-  keep: ["Roll back, keeping the state", "rollback", { keep_state: true }, "The handlers of the revision before will get the newer state."],
+  rollback: ["Roll back", "rollback", {}, "Its programs will take their state to the earlier code. Failed ones lose their last turn."],
+  keep: ["Roll back, keeping the state", "rollback", { keep_state: true }, "The earlier code's handlers will get the newer state."],
   rewind: ["Roll back and rewind", "rollback", { rewind: true }, "Its programs will forget every turn since their upgrade, and their connections will end."],
 };
 /** @type {Record<string, string>} */
@@ -30,9 +30,13 @@ const STOPS = {
 
 byId("rollout").addEventListener("submit", (event) => {
   event.preventDefault();
-  const { app } = /** @type {HTMLElement} */ (event.target).dataset;
+  const form = /** @type {HTMLFormElement} */ (event.target);
+  const { app } = form.dataset;
   const [label, route, body, warning] = COMMANDS[/** @type {HTMLButtonElement} */ (event.submitter).value];
-  if (confirm(`${label}: ${app}? ${warning}`)) command(`${route} ${app}`, `apps/${encodeURIComponent(app)}/${route}`, body);
+  const to = (route === "rollback" && Number(form.querySelector("select").value)) || undefined;
+  if (!confirm(`${label}: ${app}${to ? `, to revision ${to}` : ""}? ${warning}`)) return;
+  command(`${route} ${app}`, `apps/${encodeURIComponent(app)}/${route}`, { ...body, to });
+  form.reset();
 });
 
 /** For the table of apps. @param {Released} app @returns {string} */
@@ -53,7 +57,7 @@ export function draw(name, apps) {
   /** @type {Fact<Revision[]>} */
   const revisions = know(`${path}/revisions`);
   present(byId("revisions"), revisions, (all) => grid(["Revision", "Deployed", "Changes", "Programs", "Failed"], all.toReversed().map((it) => revisionRow(it, app))));
-  present(byId("rollout"), apps, () => [h("p", {}, progress(app.rollout)), controls(app)]);
+  present(byId("rollout"), apps, () => [h("p", {}, progress(app.rollout)), controls(app, revisions.value ?? [])]);
   byId("stragglers").hidden = !app.rollout;
   if (app.rollout) present(byId("stragglers"), know(`${path}/stragglers`), stragglers);
 }
@@ -83,10 +87,12 @@ function progress(rollout) {
   ].join(" ");
 }
 
-/** @param {Released} app @returns {Element} */
-function controls({ name, rollout }) {
+/** @param {Released} app @param {Revision[]} revisions @returns {Element} */
+function controls({ name, revision: current, rollout }, revisions) {
   const verbs = [isCanary(rollout) ? "promote" : "upgrade", "rollback", "keep", "rewind"];
-  return h("form", { "data-app": name }, verbs.map((value) => h("button", { value }, COMMANDS[value][0])));
+  const earlier = revisions.filter((it) => it.revision < current).map(({ revision }) => h("option", { value: revision }, `to revision ${revision}`));
+  const target = h("select", { "aria-label": "Where a rollback goes" }, h("option", { value: "" }, "to the revision before"), earlier.toReversed());
+  return h("form", { "data-app": name }, verbs.map((value) => h("button", { value }, COMMANDS[value][0])), target);
 }
 
 /** @param {Straggler[]} all @returns {unknown} */

@@ -40,6 +40,11 @@ impl Apps {
         self.revisions.get_mut(name)?.rollout_mut()
     }
 
+    /// Returns whether the app must be saved.
+    pub fn note_upgrade(&mut self, old: &Spec, new: &Spec) -> bool {
+        self.revisions.get_mut(&new.app).is_some_and(|it| it.note_upgrade(old, new))
+    }
+
     pub fn deployed(&self) -> &BTreeMap<String, App> {
         &self.deployed
     }

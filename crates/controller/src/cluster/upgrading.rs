@@ -162,6 +162,9 @@ impl Cluster {
         self.close_history(id, None);
         let Some(Program { spec: old, record, .. }) = self.fleet.program(id) else { return };
         let old_code = self.apps.old_code(old, record.hold == Hold::Paused);
+        if self.apps.note_upgrade(old, &spec) {
+            self.unsaved.urgently(Key::App(spec.app.clone()));
+        }
         self.keep_way_back(id, old_code.clone());
         self.fleet.change(id, |program| {
             let ProgramRecord { hold, rewound, .. } = &mut program.record;

@@ -41,7 +41,13 @@ impl App {
             && ours.env.iter().filter(is_the_apps).eq(spec.env.iter().filter(is_the_apps))
     }
 
-    /// The same for all else.
+    /// Whether a program could go from one to the other with no hand-over.
+    pub(crate) fn has_same_code(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.manifest, &other.manifest);
+        (&self.module, &ours.args, &ours.env) == (&other.module, &theirs.args, &theirs.env)
+    }
+
+    /// As [`Self::has_code_of`], for all else.
     pub(crate) fn has_limits_of(&self, spec: &Spec) -> bool {
         let ours = &self.manifest;
         (ours.memory_bytes, ours.file_limits) == (spec.memory_bytes, spec.file_limits)

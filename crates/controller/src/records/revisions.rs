@@ -1,5 +1,7 @@
 //! An app's last few deployments, which of them new programs get, and which its programs are being given.
 
+use std::collections::BTreeSet;
+
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 use serde::{Deserialize, Serialize};
 
@@ -30,11 +32,21 @@ pub struct Revision {
     /// Level 1 kept no such time.
     pub deployed_at_ms: Option<u64>,
     pub app: App,
+    /// From level 4 on: the revisions from which programs have been upgraded to it. None stands for code that no kept
+    /// revision had.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    upgraded_from: BTreeSet<Option<u64>>,
+}
+
+impl Revision {
+    fn new(number: u64, deployed_at_ms: Option<u64>, app: App) -> Self {
+        Self { number, deployed_at_ms, app, upgraded_from: BTreeSet::new() }
+    }
 }
 
 impl Revisions {
     pub fn first(app: App, deployed_at_ms: Option<u64>) -> Self {
-        let current = Revision { number: 1, deployed_at_ms, app };
+        let current = Revision::new(1, deployed_at_ms, app);
         Self { current, others: Vec::new(), back_to: None, rollout: None }
     }
 
@@ -124,6 +136,33 @@ impl Revisions {
         self.of(spec).or_else(|| self.iter().find(|it| it.app.has_code_of(spec)))
     }
 
+    /// A program has handed its state over. Returns whether it is the first to go this way.
+    pub fn note_upgrade(&mut self, old: &Spec, new: &Spec) -> bool {
+        // A fork's edits are no other code.
+        let old = Spec { edits: Default::default(), ..old.clone() };
+        let [from, to] = [&old, new].map(|it| self.with_code_of(it).map(|it| it.number));
+        let mut all = std::iter::once(&mut self.current).chain(&mut self.others);
+        all.find(|it| Some(it.number) == to).is_some_and(|it| it.upgraded_from.insert(from))
+    }
+
+    /// Where programs were before they came to the code of `left`, if that was neither `target`'s nor any later code.
+    pub fn origins_besides(&self, target: &Revision, left: &Revision) -> BTreeSet<Option<u64>> {
+        let is_later = |it: &Revision| it.number > target.number;
+        let alike = self.iter().filter(|it| is_later(it) && it.app.has_same_code(&left.app));
+        let mut unread = Vec::from_iter(alike);
+        let (mut seen, mut origins) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(revision) = unread.pop() {
+            for from in revision.upgraded_from.iter().filter(|it| seen.insert(**it)) {
+                match from.and_then(|it| self.get(it)) {
+                    Some(it) if it.app.has_same_code(&target.app) => {}
+                    Some(it) if is_later(it) => unread.push(it),
+                    other => _ = origins.insert(other.map(|it| it.number)),
+                }
+            }
+        }
+        origins
+    }
+
     /// It replaces a canary, and not the revision that the canary was tried against.
     pub fn deploy(&mut self, app: App, at_ms: u64, keeps_way_back: bool) {
         let number = self.iter().map(|it| it.number).fold(0, u64::max) + 1;
@@ -131,7 +170,7 @@ impl Revisions {
             self.back_to = Some(self.standard().number);
         }
         self.end_canary();
-        self.make_current(Revision { number, deployed_at_ms: Some(at_ms), app });
+        self.make_current(Revision::new(number, Some(at_ms), app));
         while (self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX)
             && !self.others.is_empty()
         {

@@ -148,7 +148,7 @@ pub struct RolloutView {
     pub is_settled: bool,
     /// Why it has stopped, if it has.
     pub stopped: Option<Stop>,
-    /// How many programs have the revision, and have not ended.
+    /// How many programs have the revision, and have not ended. No program is in two of these four counts.
     pub up_to_date: usize,
     /// How many are getting it.
     pub under_way: usize,

@@ -107,6 +107,7 @@ fn the_dashboard_counts_programs_by_revision_and_rolls_an_app_back() -> Result<(
         "name = 'probe'\nmodule = {module:?}\nenv.FAIL_AFTER = 'http://closed.invalid/'"
     ))?;
     cluster.command().args(["upgrade", "p"]).output()?;
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\nenv.CODE = 'fix'"))?;
     browse("releases.mjs", &cluster).map(drop)
 }
 

@@ -1,4 +1,4 @@
-// The app `probe` has a failed program on its second revision, and is rolled back from the dashboard.
+// The app `probe` has a failed program on its second revision, and a third that none runs. It is rolled back to its first from the dashboard.
 
 import assert from "node:assert/strict";
 import { ask, cli, screenshot, until, withPage } from "./rig.mjs";
@@ -8,11 +8,15 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.goto(cli("dashboard"));
   await page.locator("#apps").getByText("1 on 2 (failed: 1)").waitFor();
   await page.locator("#apps").getByRole("link", { name: "probe", exact: true }).click();
-  await page.locator("#revisions").getByText("2 (current)").waitFor();
+  await page.locator("#revisions").getByText("3 (current)").waitFor();
 
-  await page.getByRole("button", { name: "Roll back", exact: true }).click();
+  const rollBack = async (name) => {
+    await page.getByLabel("Where a rollback goes").selectOption("1");
+    await page.getByRole("button", { name, exact: true }).click();
+  };
+  await rollBack("Roll back");
   await page.locator("#toast").getByText("may misread its state").waitFor();
-  await page.getByRole("button", { name: "Roll back, keeping the state" }).click();
+  await rollBack("Roll back, keeping the state");
   await page.locator("#rollout").getByText("Rollback to revision 1: 1 up to date").waitFor();
   await page.locator("#revisions").getByText("1 (current)").waitFor();
   await screenshot(page, "releases");

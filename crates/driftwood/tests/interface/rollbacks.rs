@@ -108,6 +108,29 @@ fn a_rewinding_rollback_finds_the_moment_of_an_upgrade_that_recovery_no_longer_k
 }
 
 #[test]
+fn a_rollback_to_code_that_only_a_later_program_has_run_is_refused_and_can_name_another()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    deploy(&cluster, "env.CODE = 'between'")?;
+    cluster.start("probe", "later", &[])?;
+    deploy(&cluster, "env.CODE = 'bad'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+
+    let refused = refusal(&cluster, &["rollback", "probe", "--keep-state"]);
+    assert!(refused.contains("from revision 1") && refused.contains("--to"), "{refused}");
+    assert_eq!(user.ask("env CODE")?, "bad");
+    let report = cluster.cli(&["rollback", "probe", "--keep-state", "--to", "1"])?;
+    assert!(
+        report.contains("revision 1 is current") && report.contains("2 up to date"),
+        "{report}"
+    );
+    assert_eq!([user.ask("count")?, user.ask("env CODE")?], ["2", ""]);
+    Ok(())
+}
+
+#[test]
 fn a_canary_that_has_failed_is_promoted_only_by_force() -> Result<()> {
     let cluster = cluster("")?;
     let names = ["a", "b", "c", "d"];

@@ -40,11 +40,7 @@ impl Cluster {
         let mut unfinished = Vec::new();
         for (app, aim) in aims {
             if !self.rolls.contains_key(app) && !self.unsaved.contains(&Key::App(app.clone())) {
-                let cohorts = self.fleet.cohorts(app).filter(|it| aim.concerns(&it.spec));
-                let programs =
-                    cohorts.flat_map(|it| it.all()).filter(|it| !aim.rollout.spares(*it));
-                let roll = Roll::new(aim.rollout.id, aim.rollout.is_rollback(), programs.collect());
-                self.rolls.insert(app.clone(), roll);
+                self.rolls.insert(app.clone(), Roll::new(app, aim, &self.fleet));
             }
             unfinished
                 .extend(self.rolls.get(app).filter(|it| !it.is_finished()).map(|_| app.clone()));

@@ -16,7 +16,7 @@ mod roll;
 mod views;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::ProgramId;
 use rand::Rng;
@@ -175,17 +175,21 @@ impl Cluster {
                 .help(format!("see `driftwood history {app}`"))
         })?;
         let is_repeated = |it: &&Rollout| [it.revision, target.number] == [to_all.revision; 2];
-        let from = match revisions.rollout().filter(is_repeated) {
-            Some(&Rollout { kind: RolloutKind::Rollback { from, .. }, .. }) => from,
-            _ => to_all.revision,
+        let (from, was_chosen) = match revisions.rollout().filter(is_repeated).map(|it| it.kind) {
+            Some(RolloutKind::Rollback { from, rewinds }) => (from, !rewinds),
+            _ => (to_all.revision, false),
         };
         let kind = RolloutKind::Rollback { from, rewinds: rewind };
         let rollout = Rollout { revision: target.number, kind, ..to_all };
         let aim = Aim { rollout: &rollout, target: &target, revisions };
-        let has_handlers = |it: &&Revision| it.app.manifest.upgrade.is_none();
-        let left =
-            self.fleet.cohorts(app).filter_map(|it| aim.left_by(&it.spec)).find(has_handlers);
-        if let Some(left) = left.filter(|_| !rewind && !keep_state) {
+        let left = Vec::from_iter(self.fleet.cohorts(app).filter_map(|it| aim.left_by(&it.spec)));
+        // A rewind takes each program to the code that it has left itself.
+        if to.is_none() && !rewind && !was_chosen {
+            let origins = left.iter().flat_map(|it| revisions.origins_besides(&target, it));
+            check_one_way_back(app, &target, &origins.collect())?;
+        }
+        let with_handlers = left.iter().find(|it| it.app.manifest.upgrade.is_none());
+        if let Some(left) = with_handlers.filter(|_| !rewind && !keep_state) {
             let (new, old) = (left.number, target.number);
             return Err(Conflict
                 .because(format!(
@@ -199,4 +203,28 @@ impl Cluster {
         revisions.go_back(target.number);
         Ok(rollout)
     }
+}
+
+/// Only the operator can say that a program's state may go to code which it has never run.
+fn check_one_way_back(
+    app: &str,
+    target: &Revision,
+    other_origins: &BTreeSet<Option<u64>>,
+) -> Result<(), Refusal> {
+    if other_origins.is_empty() {
+        return Ok(());
+    }
+    let name =
+        |it: &Option<u64>| it.map_or("code that is not kept".into(), |it| format!("revision {it}"));
+    let (origins, before) = (Vec::from_iter(other_origins.iter().map(name)), target.number);
+    Err(Conflict
+        .because(format!(
+            "the way back of `{app}` is ambiguous: the revision before is {before}, but programs have been upgraded \
+             from {}, and have never run it",
+            origins.join(" and ")
+        ))
+        .help(format!(
+            "name the revision for all with `--to`, from `driftwood history {app}`; \
+             or `--rewind` takes each program back to the moment of its own upgrade"
+        )))
 }

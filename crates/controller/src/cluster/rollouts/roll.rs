@@ -17,7 +17,7 @@ use super::due::{Aim, Due};
 use super::pace::Pace;
 use super::probation::{AT_RISK_MAX, Probations};
 use super::waiting::{BRIEF_WAIT, Waiting};
-use crate::cluster::fleet::{Activity, Fleet, Program};
+use crate::cluster::fleet::{Activity, Cohort, Fleet, Program};
 use crate::view::{Hitch, Stop};
 
 /// How many programs are looked at in a tick, to sort them or to find some whose executors have room.
@@ -55,7 +55,9 @@ pub struct Roll {
     pub id: u64,
     /// A rollback goes to code that has run before, so it needs no probation and never stops.
     is_trusted: bool,
-    unsorted: Vec<ProgramId>,
+    unsorted: BTreeSet<ProgramId>,
+    /// Those of the unsorted and the queued that have the revision already, and may yet have to be rewound.
+    untried_with_revision: BTreeSet<ProgramId>,
     queue: BTreeSet<(Rank, ProgramId)>,
     has_reached_held: bool,
     pub tries: BTreeMap<ProgramId, Try>,
@@ -66,12 +68,16 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub fn new(id: u64, is_trusted: bool, mut programs: Vec<ProgramId>) -> Self {
-        programs.reverse();
+    pub fn new(app: &str, aim: Aim, fleet: &Fleet) -> Self {
+        let cohorts = || fleet.cohorts(app).filter(|it| aim.concerns(&it.spec));
+        let is_its = |id: &ProgramId| !aim.rollout.spares(*id);
+        let with_revision = cohorts().filter(|it| aim.is_met_by(&it.spec));
+        let is_trusted = aim.rollout.is_rollback();
         Self {
-            id,
+            id: aim.rollout.id,
             is_trusted,
-            unsorted: programs,
+            unsorted: cohorts().flat_map(Cohort::all).filter(is_its).collect(),
+            untried_with_revision: with_revision.flat_map(Cohort::all).collect(),
             queue: BTreeSet::new(),
             has_reached_held: is_trusted,
             tries: BTreeMap::new(),
@@ -88,6 +94,11 @@ impl Roll {
     /// Without those that are listed as waiting.
     pub fn under_way(&self) -> usize {
         self.tries.keys().filter(|it| !self.waiting.contains(**it)).count()
+    }
+
+    /// How many have the revision, and are still counted as under way or not tried.
+    pub fn unfinished_with_revision(&self, has_revision: impl Fn(ProgramId) -> bool) -> usize {
+        self.untried_with_revision.len() + self.tries.keys().filter(|it| has_revision(**it)).count()
     }
 
     pub fn is_settled(&self, has_stopped: bool) -> bool {
@@ -110,7 +121,7 @@ impl Roll {
     }
 
     pub fn poll_unsorted(&mut self) -> Option<ProgramId> {
-        self.unsorted.pop()
+        self.unsorted.pop_first().inspect(|it| _ = self.untried_with_revision.remove(it))
     }
 
     /// Call it again whenever the program wakes or ends. One that has woken goes ahead of the sleepers.
@@ -135,6 +146,7 @@ impl Roll {
             };
             self.dequeue(id);
             self.queue.insert((rank, id));
+            self.untried_with_revision.extend(aim.is_met_by(&program.spec).then_some(id));
         }
     }
 
@@ -207,7 +219,7 @@ impl Roll {
         let ids = Vec::from_iter(self.tries.keys().copied());
         for &id in &ids {
             self.end_try(id);
-            self.unsorted.push(id);
+            self.unsorted.insert(id);
         }
         ids
     }
@@ -218,6 +230,8 @@ impl Roll {
     }
 
     fn dequeue(&mut self, id: ProgramId) {
+        self.unsorted.remove(&id);
+        self.untried_with_revision.remove(&id);
         RANKS.iter().for_each(|rank| _ = self.queue.remove(&(*rank, id)));
     }
 

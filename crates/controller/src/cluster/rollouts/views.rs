@@ -33,12 +33,15 @@ impl Cluster {
     pub fn rollout(&self, app: &str) -> Result<RolloutView, Refusal> {
         let (aim, roll) = (self.known_aim(app)?, self.rolls.get(app));
         let rollout = aim.rollout;
+        let with_revision = self.up_to_date(app, aim).map(Cohort::living).sum::<usize>();
+        let has_revision = |id| self.fleet.program(id).is_some_and(|it| aim.is_met_by(&it.spec));
+        let unfinished = roll.map_or(0, |it| it.unfinished_with_revision(has_revision));
         Ok(RolloutView {
             revision: rollout.revision,
             kind: rollout.kind,
             is_settled: roll.is_some_and(|it| it.is_settled(rollout.stopped.is_some())),
             stopped: rollout.stopped,
-            up_to_date: self.up_to_date(app, aim).map(Cohort::living).sum(),
+            up_to_date: with_revision.saturating_sub(unfinished),
             under_way: roll.map_or(0, |it| it.under_way()),
             waiting: roll.map_or(0, |it| it.waiting.len()),
             not_tried: roll.map_or(0, |it| it.not_tried()),

@@ -153,6 +153,89 @@ fn a_rollback_passes_over_a_revision_that_differs_only_in_its_plan() {
     assert_eq!((world.settled().revision, world.running("one").len()), (1, 2));
 }
 
+/// `p0` has run "one", and only `later` has run "two". Both have been upgraded to "three".
+fn after_release_from_two_revisions() -> World {
+    let mut world = World::with_programs(1, 1, 1);
+    world.checkpoint("p0", &[1]);
+    world.deploy("two");
+    world.start("later").unwrap();
+    world.deploy("three");
+    world.upgrade_app();
+    world.settled();
+    find(&mut world, Found::default());
+    world
+}
+
+#[test]
+fn a_rollback_gives_no_program_code_that_it_has_never_run_unless_that_is_named() {
+    for (to, module) in [(1, "one"), (2, "two")] {
+        let mut world = after_release_from_two_revisions();
+        outlive_refuge(&mut world, "p0");
+        world.elect();
+        let refusal = roll_back(&mut world, KEEP_STATE).unwrap_err();
+        assert!(
+            refusal.error.contains("before is 2, but programs have been upgraded from revision 1,")
+        );
+        assert_eq!((world.cluster.apps()[0].revision, world.running("three").len()), (3, 2));
+
+        // Once it has been named, a repeat need not name it.
+        for to in [Some(to), None] {
+            roll_back(&mut world, Rollback { to, ..KEEP_STATE }).unwrap();
+            assert_eq!((world.settled().up_to_date, world.running(module).len()), (2, 2));
+        }
+    }
+}
+
+#[test]
+fn a_rewinding_rollback_takes_each_program_to_the_revision_that_it_has_left() {
+    let mut world = after_release_from_two_revisions();
+    world.start("youngest").unwrap();
+    roll_back(&mut world, REWIND).unwrap();
+    assert_eq!(world.settled().rewound, 2);
+    assert_eq!([world.running("one"), world.running("two")], [["p0"], ["later"]]);
+    assert!(roll_back(&mut world, KEEP_STATE).unwrap_err().error.contains("ambiguous"));
+}
+
+#[test]
+fn a_rollback_sees_where_programs_were_before_a_canary_and_an_upgrade_by_name() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.deploy("two");
+    world.start("later").unwrap();
+    world.deploy_canary("three", "100%");
+    world.settled();
+    world.deploy("four");
+    for name in ["p0", "later"] {
+        world.command(Command::Upgrade(name.into(), Default::default())).unwrap();
+    }
+    assert!(roll_back(&mut world, KEEP_STATE).unwrap_err().error.contains("from revision 1,"));
+}
+
+#[test]
+fn an_ambiguous_release_that_was_rolled_back_does_not_make_the_next_ambiguous() {
+    let mut world = after_release_from_two_revisions();
+    roll_back(&mut world, Rollback { to: Some(2), ..KEEP_STATE }).unwrap();
+    world.settled();
+    world.deploy("four");
+    world.upgrade_app();
+    world.settled();
+    roll_back(&mut world, KEEP_STATE).unwrap();
+    assert_eq!((world.settled().revision, world.running("two").len()), (2, 2));
+}
+
+#[test]
+fn a_rollout_counts_each_program_once_at_every_moment() {
+    let (mut world, _) = after_bad_release(6);
+    for how in [KEEP_STATE, REWIND, REWIND] {
+        world.ask(Command::Steer("chat".into(), Steer::Rollback(how), None));
+        for _ in 0..1_000 {
+            world.pass(ms(5));
+            let it = world.cluster.rollout("chat").unwrap();
+            assert!(it.up_to_date + it.under_way + it.waiting + it.not_tried <= 6, "{it:?}");
+        }
+        assert_eq!(world.settled().up_to_date, 6);
+    }
+}
+
 #[test]
 fn a_rollback_that_names_its_revision_reaches_the_state_from_before_a_failed_fix() {
     for has_taken_fix in [false, true] {

@@ -80,6 +80,10 @@ pub async fn steer(
     report.verdict(app)
 }
 
+fn is_rollback(rollout: &RolloutView) -> bool {
+    matches!(rollout.kind, RolloutKind::Rollback { .. })
+}
+
 /// Returns once every program has the revision, or can be listed.
 pub async fn follow(
     client: &Client,
@@ -88,7 +92,6 @@ pub async fn follow(
     wait: Option<Duration>,
 ) -> anyhow::Result<Report> {
     let (mut settled_at, mut shown_at) = (None, Instant::now());
-    let is_rollback = |it: &RolloutView| matches!(it.kind, RolloutKind::Rollback { .. });
     let verb = if is_rollback(&seen) { "rolling back" } else { "upgrading" };
     let progress = spinner(format!("{verb} {app}"));
     loop {
@@ -125,6 +128,8 @@ pub async fn follow(
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     revision: u64,
+    #[serde(skip)]
+    is_rollback: bool,
     up_to_date: usize,
     /// Those that take the revision when their turn ends.
     waiting: Vec<Waiter>,
@@ -171,6 +176,7 @@ impl Report {
         } = rollout;
         let mut report = Self {
             revision,
+            is_rollback: is_rollback(rollout),
             up_to_date,
             not_tried,
             stopped,
@@ -202,6 +208,9 @@ impl Report {
             Some(_) => "was busy",
         };
         let lines = [
+            Vec::from_iter(self.is_rollback.then(|| {
+                format!("revision {} is current; `--to` names an earlier one", self.revision)
+            })),
             vec![format!("{} up to date", self.up_to_date)],
             Vec::from_iter((*rewound > 0).then(|| {
                 format!(
