@@ -8,6 +8,8 @@ send a request.
 Takes about 130 s.
 """
 
+# Module: on_disk
+
 import subprocess
 import time
 

@@ -7,6 +7,8 @@ the store read-only, as when it is full. After 80 s, kill the program's executor
 Takes about 105 s.
 """
 
+# Module: on_disk
+
 import subprocess
 import time
 

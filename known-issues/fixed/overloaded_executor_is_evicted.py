@@ -9,6 +9,8 @@ their users, and 40 other processes compete with them. Make no fault, and wait.
 Takes about 230 s.
 """
 
+# Module: longest
+
 import re
 import time
 

@@ -20,12 +20,19 @@ fn run(script: &Path) -> Result<()> {
     Ok(())
 }
 
+/// A line such as `# Module: on_disk` puts a script in that module, by which `.config/nextest.toml` schedules it.
+fn module(script: &Path) -> Result<String> {
+    let text = fs::read_to_string(script)?;
+    let module = text.lines().find_map(|line| line.strip_prefix("# Module: "));
+    Ok(module.map(|it| format!("{it}::")).unwrap_or_default())
+}
+
 fn main() -> Result<ExitCode> {
     let mut trials = Vec::new();
     for entry in fs::read_dir(repository().join("known-issues/fixed"))? {
         let script = entry?.path();
         if let Some(name) = script.file_name().and_then(|it| it.to_str()?.strip_suffix(".py")) {
-            let name = name.to_owned();
+            let name = module(&script)? + name;
             trials
                 .push(Trial::test(name, move || Ok(run(&script).map_err(|it| format!("{it:#}"))?)));
         }

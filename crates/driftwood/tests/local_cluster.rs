@@ -204,56 +204,63 @@ fn a_node_that_cannot_start_is_quoted_and_nothing_is_left_running() {
     assert!(cluster.all_are(State::Gone));
 }
 
-#[test]
-fn a_dead_replicated_cluster_comes_back_one_node_at_a_time_in_the_worst_order() {
-    let cluster = Cluster::new();
-    cluster.run("up --detach --replicated --executors 1 --anchors 1");
-    assert_eq!(cluster.nodes().len(), 3 + 3 + 3 + 2 + 1 + 1);
-    cluster.run("down");
-    fs::remove_dir_all(cluster.node("metadata-1").dir).unwrap();
-    for node in cluster.nodes().iter().rev() {
-        cluster.run(&format!("up --detach --only {}", node.name));
-    }
-    cluster.run("up --detach");
-    cluster.run("ps");
-    assert!(cluster.all_are(State::Running));
-}
+mod replicated {
+    use super::*;
 
-/// As under cron, or in most containers. The cluster's folder has a name that is not ASCII.
-#[test]
-fn a_replicated_cluster_starts_in_a_locale_that_has_only_ascii() {
-    let cluster = Cluster::new();
-    let mut up = cluster.command("up --detach --replicated --executors 1 --anchors 1");
-    let Output { status, stderr, .. } = up.env("LC_ALL", "C").output().unwrap();
-    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
-    assert!(cluster.all_are(State::Running));
-}
-
-/// Java reads its hosts file anew for each lookup, so a pipe that nobody writes to never answers one.
-#[test]
-fn replicated_nodes_start_and_rejoin_without_looking_up_any_name() {
-    for flags in ["", " --insecure"] {
-        let (cluster, hosts) = (Cluster::new(), Hosts::new());
-        mkfifoat(CWD, hosts.path(), Mode::RWXU).unwrap();
-        hosts.run(&cluster, &format!("up --detach --replicated --executors 1 --anchors 1{flags}"));
-
-        signal(cluster.node("metadata-0").pid, Signal::KILL);
-        fs::remove_file(cluster.0.path().join("run/metadata-0.fingerprint")).unwrap();
-        hosts.run(&cluster, "up --detach --only metadata-0");
+    #[test]
+    fn a_dead_replicated_cluster_comes_back_one_node_at_a_time_in_the_worst_order() {
+        let cluster = Cluster::new();
+        cluster.run("up --detach --replicated --executors 1 --anchors 1");
+        assert_eq!(cluster.nodes().len(), 3 + 3 + 3 + 2 + 1 + 1);
+        cluster.run("down");
+        fs::remove_dir_all(cluster.node("metadata-1").dir).unwrap();
+        for node in cluster.nodes().iter().rev() {
+            cluster.run(&format!("up --detach --only {}", node.name));
+        }
+        cluster.run("up --detach");
+        cluster.run("ps");
         assert!(cluster.all_are(State::Running));
-
-        let writer = open(hosts.path(), OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
-        assert_eq!(writer.err(), Some(Errno::NXIO), "a thread is waiting for a lookup");
     }
-}
 
-/// The certificates name `localhost` and `127.0.0.1`, and the nodes dial the latter.
-#[test]
-fn a_replicated_cluster_starts_where_its_address_has_a_name_that_no_certificate_has() {
-    let (cluster, hosts) = (Cluster::new(), Hosts::new());
-    fs::write(hosts.path(), "127.0.0.1 localhost.localdomain localhost\n").unwrap();
-    hosts.run(&cluster, "up --detach --replicated --executors 1 --anchors 1");
-    assert!(cluster.all_are(State::Running));
+    /// As under cron, or in most containers. The cluster's folder has a name that is not ASCII.
+    #[test]
+    fn a_replicated_cluster_starts_in_a_locale_that_has_only_ascii() {
+        let cluster = Cluster::new();
+        let mut up = cluster.command("up --detach --replicated --executors 1 --anchors 1");
+        let Output { status, stderr, .. } = up.env("LC_ALL", "C").output().unwrap();
+        assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+        assert!(cluster.all_are(State::Running));
+    }
+
+    /// Java reads its hosts file anew for each lookup, so a pipe that nobody writes to never answers one.
+    #[test]
+    fn replicated_nodes_start_and_rejoin_without_looking_up_any_name() {
+        for flags in ["", " --insecure"] {
+            let (cluster, hosts) = (Cluster::new(), Hosts::new());
+            mkfifoat(CWD, hosts.path(), Mode::RWXU).unwrap();
+            hosts.run(
+                &cluster,
+                &format!("up --detach --replicated --executors 1 --anchors 1{flags}"),
+            );
+
+            signal(cluster.node("metadata-0").pid, Signal::KILL);
+            fs::remove_file(cluster.0.path().join("run/metadata-0.fingerprint")).unwrap();
+            hosts.run(&cluster, "up --detach --only metadata-0");
+            assert!(cluster.all_are(State::Running));
+
+            let writer = open(hosts.path(), OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
+            assert_eq!(writer.err(), Some(Errno::NXIO), "a thread is waiting for a lookup");
+        }
+    }
+
+    /// The certificates name `localhost` and `127.0.0.1`, and the nodes dial the latter.
+    #[test]
+    fn a_replicated_cluster_starts_where_its_address_has_a_name_that_no_certificate_has() {
+        let (cluster, hosts) = (Cluster::new(), Hosts::new());
+        fs::write(hosts.path(), "127.0.0.1 localhost.localdomain localhost\n").unwrap();
+        hosts.run(&cluster, "up --detach --replicated --executors 1 --anchors 1");
+        assert!(cluster.all_are(State::Running));
+    }
 }
 
 #[test]

@@ -76,62 +76,79 @@ fn every_node_reports_its_load_and_its_health_and_the_leader_reports_a_failover(
     reaches("controller-0", "driftwood_last_failover_duration_seconds", 0.001)?;
     load.finish()?;
 
+    let manual = include_str!("../../../docs/reference/metrics.md");
+    for node in cluster.nodes()?.iter().filter(|node| node.name != victim) {
+        let page = get(&cluster, &node.name, "/metrics")?;
+        for name in page.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.split(' ').next()) {
+            assert!(manual.contains(name), "{name} is not in its crate's `counted_metrics`");
+        }
+    }
+
     assert!(get(&cluster, "anchor-0", "/healthz")?.starts_with("HTTP/1.0 200"));
     cluster.cli(&["drain", "anchor-0", "--deadline", "0"])?;
     assert!(get(&cluster, "anchor-0", "/healthz")?.starts_with("HTTP/1.0 503"));
     Ok(())
 }
 
-#[test]
-fn each_store_reports_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> Result<()> {
-    let cluster = Cluster::builder(DRIFTWOOD).replicated(true).executors(1).anchors(1).up()?;
-    let health_becomes = |node: &str, status: &str| {
-        wait::until(status, || Ok(get(&cluster, node, "/healthz")?.contains(status)))
-    };
-    let reaches = |node: &str, name: &str, least: f64| {
-        wait::until(name, || Ok(metric(&cluster, node, name)? >= Some(least)))
-    };
-    for node in cluster.nodes()? {
-        health_becomes(&node.name, "200 OK")?;
-    }
-    reaches("journal-0", "driftwood_journal_writable", 1.0)?;
-    reaches("store-0", "driftwood_disk_free_bytes", 1.0)?;
-    reaches("store-0", "driftwood_store_writable", 1.0)?;
-    reaches("store-0", "driftwood_store_copies_in_doubt", 0.0)?;
-    let metadata = cluster.names(Role::Metadata)?;
-    for name in [r#"driftwood_metadata_mode{mode="leader"}"#, "driftwood_metadata_znodes"] {
-        let has_it = |node: &String| matches!(metric(&cluster, node, name), Ok(Some(1.0..)));
-        wait::until(name, || Ok(metadata.iter().any(has_it)))?;
-    }
+mod replicated {
+    use super::*;
 
-    for node in ["journal-0", "store-0", "metadata-0"] {
-        // `pause` would stop the exporter too, which is to report that the server alone hangs.
-        let server = Pid::from_raw(cluster.node(node)?.pid).context("not a process")?;
-        kill_process(server, Signal::STOP)?;
-        health_becomes(node, "does not answer")?;
-        cluster.kill(node)?;
-        wait::until("its exporter to end", || Ok(get(&cluster, node, "/healthz").is_err()))?;
-        cluster.restart(node)?;
-        health_becomes(node, "200 OK")?;
-    }
-    Ok(())
-}
-
-#[test]
-fn asking_who_leads_the_metadata_nodes_does_not_fill_the_leaders_log() -> Result<()> {
-    const QUESTIONS: usize = 30;
-    let cluster =
-        Cluster::builder(DRIFTWOOD).replicated(true).insecure(true).executors(1).anchors(1).up()?;
-    let file = ClusterFile::read(cluster.dir())?.context("no cluster.json")?;
-    for node in file.with_role(cluster_file::Role::Metadata) {
-        for _ in 0..QUESTIONS {
-            block_on(async { Ok(mode(&Tcp, &node.address(0)).await) })?;
+    #[test]
+    fn each_store_reports_when_it_hangs_and_its_endpoints_end_and_return_with_it() -> Result<()> {
+        let cluster = Cluster::builder(DRIFTWOOD).replicated(true).executors(1).anchors(1).up()?;
+        let health_becomes = |node: &str, status: &str| {
+            wait::until(status, || Ok(get(&cluster, node, "/healthz")?.contains(status)))
+        };
+        let reaches = |node: &str, name: &str, least: f64| {
+            wait::until(name, || Ok(metric(&cluster, node, name)? >= Some(least)))
+        };
+        for node in cluster.nodes()? {
+            health_becomes(&node.name, "200 OK")?;
         }
-        // On a busy machine, a real follower may come and go too.
-        let errors = std::fs::read_to_string(&node.log)?.matches("ERROR LearnerHandler").count();
-        assert!(errors < QUESTIONS / 2, "{errors}");
+        reaches("journal-0", "driftwood_journal_writable", 1.0)?;
+        reaches("store-0", "driftwood_disk_free_bytes", 1.0)?;
+        reaches("store-0", "driftwood_store_writable", 1.0)?;
+        reaches("store-0", "driftwood_store_copies_in_doubt", 0.0)?;
+        let metadata = cluster.names(Role::Metadata)?;
+        for name in [r#"driftwood_metadata_mode{mode="leader"}"#, "driftwood_metadata_znodes"] {
+            let has_it = |node: &String| matches!(metric(&cluster, node, name), Ok(Some(1.0..)));
+            wait::until(name, || Ok(metadata.iter().any(has_it)))?;
+        }
+
+        for node in ["journal-0", "store-0", "metadata-0"] {
+            // `pause` would stop the exporter too, which is to report that the server alone hangs.
+            let server = Pid::from_raw(cluster.node(node)?.pid).context("not a process")?;
+            kill_process(server, Signal::STOP)?;
+            health_becomes(node, "does not answer")?;
+            cluster.kill(node)?;
+            wait::until("its exporter to end", || Ok(get(&cluster, node, "/healthz").is_err()))?;
+            cluster.restart(node)?;
+            health_becomes(node, "200 OK")?;
+        }
+        Ok(())
     }
-    Ok(())
+
+    #[test]
+    fn asking_who_leads_the_metadata_nodes_does_not_fill_the_leaders_log() -> Result<()> {
+        const QUESTIONS: usize = 30;
+        let cluster = Cluster::builder(DRIFTWOOD)
+            .replicated(true)
+            .insecure(true)
+            .executors(1)
+            .anchors(1)
+            .up()?;
+        let file = ClusterFile::read(cluster.dir())?.context("no cluster.json")?;
+        for node in file.with_role(cluster_file::Role::Metadata) {
+            for _ in 0..QUESTIONS {
+                block_on(async { Ok(mode(&Tcp, &node.address(0)).await) })?;
+            }
+            // On a busy machine, a real follower may come and go too.
+            let errors =
+                std::fs::read_to_string(&node.log)?.matches("ERROR LearnerHandler").count();
+            assert!(errors < QUESTIONS / 2, "{errors}");
+        }
+        Ok(())
+    }
 }
 
 #[test]

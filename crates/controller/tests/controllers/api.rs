@@ -339,18 +339,22 @@ async fn lose_two_leaders(loss: fn() -> Response) -> Result<(), Refusal> {
     client(&[&url]).raise_format().await
 }
 
-#[tokio::test]
-async fn a_long_call_outlives_two_leaders_that_are_lost_far_apart() {
-    let told = || {
-        RefusalKind::Unavailable
-            .because("the leader did not answer: it was replaced")
-            .into_response()
-    };
-    let cut_off = || {
-        let body = futures::stream::iter([Err::<Bytes, _>(io::Error::other("killed"))]);
-        Body::from_stream(body).into_response()
-    };
-    tokio::try_join!(lose_two_leaders(told), lose_two_leaders(cut_off)).unwrap();
+mod long {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_call_outlives_two_leaders_that_are_lost_far_apart() {
+        let told = || {
+            RefusalKind::Unavailable
+                .because("the leader did not answer: it was replaced")
+                .into_response()
+        };
+        let cut_off = || {
+            let body = futures::stream::iter([Err::<Bytes, _>(io::Error::other("killed"))]);
+            Body::from_stream(body).into_response()
+        };
+        tokio::try_join!(lose_two_leaders(told), lose_two_leaders(cut_off)).unwrap();
+    }
 }
 
 async fn list(url: &str, query: &str) -> Result<Vec<String>, Refusal> {

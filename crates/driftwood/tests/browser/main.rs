@@ -66,9 +66,13 @@ fn the_dashboard_reports_a_paused_controller_and_counts_the_pause_in_a_failover(
     browse("paused_controller.mjs", &start_probe(Cluster::builder(DRIFTWOOD), "p")?).map(drop)
 }
 
-#[test]
-fn the_dashboard_of_a_replicated_cluster_marks_what_it_no_longer_knows() -> Result<()> {
-    browse("lost_nodes.mjs", &Cluster::builder(DRIFTWOOD).replicated(true).up()?).map(drop)
+mod replicated {
+    use super::*;
+
+    #[test]
+    fn the_dashboard_of_a_replicated_cluster_marks_what_it_no_longer_knows() -> Result<()> {
+        browse("lost_nodes.mjs", &Cluster::builder(DRIFTWOOD).replicated(true).up()?).map(drop)
+    }
 }
 
 #[test]

@@ -33,17 +33,21 @@ fn a_dead_anchors_users_and_guests_see_errors_and_the_conversations_go_on() -> R
     load.finish().map(drop)
 }
 
-#[test]
-fn an_anchor_that_is_only_paused_closes_nothing() -> Result<()> {
-    let cluster = cluster().as_shipped().up()?;
-    let load = Load::start(&cluster, Workload::light(4))?;
-    load.wait_until_served()?;
-    cluster.pause("anchor-0")?;
-    // Longer than the silence for which an executor would be evicted.
-    wait::sleep_until(Instant::now() + Duration::from_secs(3))?;
-    cluster.resume("anchor-0")?;
-    load.wait_until_served()?;
-    let counts = load.finish()?;
-    assert_eq!((counts.reconnects, counts.guest_errors, counts.failed_turns), (0, 0, 0));
-    Ok(())
+mod as_shipped {
+    use super::*;
+
+    #[test]
+    fn an_anchor_that_is_only_paused_closes_nothing() -> Result<()> {
+        let cluster = cluster().as_shipped().up()?;
+        let load = Load::start(&cluster, Workload::light(4))?;
+        load.wait_until_served()?;
+        cluster.pause("anchor-0")?;
+        // Longer than the silence for which an executor would be evicted.
+        wait::sleep_until(Instant::now() + Duration::from_secs(3))?;
+        cluster.resume("anchor-0")?;
+        load.wait_until_served()?;
+        let counts = load.finish()?;
+        assert_eq!((counts.reconnects, counts.guest_errors, counts.failed_turns), (0, 0, 0));
+        Ok(())
+    }
 }

@@ -217,40 +217,45 @@ fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
     load.finish().map(drop)
 }
 
-#[test]
-fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
-    let cluster = cluster().replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "5000").up()?;
-    let load = Load::start(&cluster, Workload::light(2))?;
-    let module = inspect(&cluster, &load.program(0))?.module.key();
-    let sound = stored(&cluster, &module)?.context("the module is gone")?;
-    wait::until("objects to be lost and restored", || {
-        let (mut restored, mut replaced) = (0, 0);
-        for key in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
-            replaced += usize::from(key.starts_with("programs/"));
-            if key == module {
-                let is_same = stored(&cluster, &module)?.is_some_and(|it| it == sound);
-                assert!(is_same, "the module came back as something else");
-                restored += 1;
-            }
-        }
-        Ok(restored > 0 && replaced > 0)
-    })?;
-    // Layers come back under new names, so only a restore shows that they are right.
-    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
-    replace_every_executor(&cluster)?;
-    load.wait_until_served()?;
+mod replicated {
+    use super::*;
 
-    let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);
-    let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;
-    // The module is corrupted once, and then no longer matches the store's.
-    let mut corrupted = 0;
-    wait::until("a layer to be corrupted", || {
-        corrupted += cluster.damage_cache(&standby)?;
-        Ok(corrupted > 1)
-    })?;
-    cluster.kill(&cluster.executor_of(&load.program(0))?)?;
-    load.wait_until_served()?;
-    load.finish().map(drop)
+    #[test]
+    fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
+        let cluster =
+            cluster().replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "5000").up()?;
+        let load = Load::start(&cluster, Workload::light(2))?;
+        let module = inspect(&cluster, &load.program(0))?.module.key();
+        let sound = stored(&cluster, &module)?.context("the module is gone")?;
+        wait::until("objects to be lost and restored", || {
+            let (mut restored, mut replaced) = (0, 0);
+            for key in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
+                replaced += usize::from(key.starts_with("programs/"));
+                if key == module {
+                    let is_same = stored(&cluster, &module)?.is_some_and(|it| it == sound);
+                    assert!(is_same, "the module came back as something else");
+                    restored += 1;
+                }
+            }
+            Ok(restored > 0 && replaced > 0)
+        })?;
+        // Layers come back under new names, so only a restore shows that they are right.
+        wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+        replace_every_executor(&cluster)?;
+        load.wait_until_served()?;
+
+        let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);
+        let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;
+        // The module is corrupted once, and then no longer matches the store's.
+        let mut corrupted = 0;
+        wait::until("a layer to be corrupted", || {
+            corrupted += cluster.damage_cache(&standby)?;
+            Ok(corrupted > 1)
+        })?;
+        cluster.kill(&cluster.executor_of(&load.program(0))?)?;
+        load.wait_until_served()?;
+        load.finish().map(drop)
+    }
 }
 
 #[test]

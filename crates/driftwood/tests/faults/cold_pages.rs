@@ -30,13 +30,17 @@ fn evicted(cluster: ClusterBuilder) -> Result<(Cluster, Load)> {
     Ok((cluster, load))
 }
 
-#[test]
-fn a_heap_that_has_left_memory_is_whole_when_it_is_read() -> Result<()> {
-    let (cluster, load) = evicted(cluster().as_shipped())?;
-    let events = load.counts().events;
-    load.wait_until("more turns", |counts| counts.events > events + 600)?;
-    assert_eq!(cluster.program(&load.program(0))?.epoch, 1);
-    load.finish().map(drop)
+mod as_shipped {
+    use super::*;
+
+    #[test]
+    fn a_heap_that_has_left_memory_is_whole_when_it_is_read() -> Result<()> {
+        let (cluster, load) = evicted(cluster().as_shipped())?;
+        let events = load.counts().events;
+        load.wait_until("more turns", |counts| counts.events > events + 600)?;
+        assert_eq!(cluster.program(&load.program(0))?.epoch, 1);
+        load.finish().map(drop)
+    }
 }
 
 #[test]

@@ -10,35 +10,39 @@ fn history(cluster: &Cluster, program: &str) -> Result<History> {
     Ok(inspect(cluster, program)?.history)
 }
 
-#[test]
-fn a_full_or_corrupt_disk_on_any_one_node_loses_nothing() -> Result<()> {
-    let cluster = cluster().replicated(true).up()?;
-    let load = Load::start(&cluster, Workload::light(3))?;
-    let roles = [
-        Role::Executor,
-        Role::Anchor,
-        Role::Controller,
-        Role::Journal,
-        Role::Metadata,
-        Role::Store,
-    ];
-    let nodes = roles.iter().map(|role| Ok(cluster.names(*role)?.remove(0)));
-    let nodes = nodes.collect::<Result<Vec<_>>>()?;
-    nodes.iter().try_for_each(|node| cluster.fill_disk(node))?;
-    cluster.drain("executor-1")?;
-    cluster.undrain("executor-1")?;
-    load.wait_until_served()?;
-    nodes.iter().try_for_each(|node| cluster.free_disk(node))?;
+mod replicated {
+    use super::*;
 
-    // The journal and store nodes that were full are needed from here on.
-    let corrupted = ["journal-1", "store-1", "executor-0", "executor-1"];
-    cluster.kill_all(&corrupted)?;
-    for node in corrupted {
-        assert!(cluster.corrupt(node)? > 0);
+    #[test]
+    fn a_full_or_corrupt_disk_on_any_one_node_loses_nothing() -> Result<()> {
+        let cluster = cluster().replicated(true).up()?;
+        let load = Load::start(&cluster, Workload::light(3))?;
+        let roles = [
+            Role::Executor,
+            Role::Anchor,
+            Role::Controller,
+            Role::Journal,
+            Role::Metadata,
+            Role::Store,
+        ];
+        let nodes = roles.iter().map(|role| Ok(cluster.names(*role)?.remove(0)));
+        let nodes = nodes.collect::<Result<Vec<_>>>()?;
+        nodes.iter().try_for_each(|node| cluster.fill_disk(node))?;
+        cluster.drain("executor-1")?;
+        cluster.undrain("executor-1")?;
+        load.wait_until_served()?;
+        nodes.iter().try_for_each(|node| cluster.free_disk(node))?;
+
+        // The journal and store nodes that were full are needed from here on.
+        let corrupted = ["journal-1", "store-1", "executor-0", "executor-1"];
+        cluster.kill_all(&corrupted)?;
+        for node in corrupted {
+            assert!(cluster.corrupt(node)? > 0);
+        }
+        corrupted.iter().try_for_each(|node| cluster.restart_or_replace(node))?;
+        load.wait_until_served()?;
+        load.finish().map(drop)
     }
-    corrupted.iter().try_for_each(|node| cluster.restart_or_replace(node))?;
-    load.wait_until_served()?;
-    load.finish().map(drop)
 }
 
 #[test]

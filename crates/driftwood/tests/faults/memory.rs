@@ -25,27 +25,32 @@ fn reason_for_failure(cluster: &Cluster) -> Result<String> {
     cluster.cli(&["inspect", "hostile"])
 }
 
-#[test]
-fn a_program_that_outgrows_every_executor_fails_alone_and_says_why() -> Result<()> {
-    let cluster = cluster().as_shipped().executors(2).set("DRIFTWOOD_MEMORY_MIB", "800").up()?;
-    let load = Load::start(&cluster, Workload::light(2))?;
-    let grow_to_900_mib = r#"(func (export "_start") (loop $again
+mod as_shipped {
+    use super::*;
+
+    #[test]
+    fn a_program_that_outgrows_every_executor_fails_alone_and_says_why() -> Result<()> {
+        let cluster =
+            cluster().as_shipped().executors(2).set("DRIFTWOOD_MEMORY_MIB", "800").up()?;
+        let load = Load::start(&cluster, Workload::light(2))?;
+        let grow_to_900_mib = r#"(func (export "_start") (loop $again
         (if (i32.lt_u (memory.size) (i32.const 14400)) (then (memory.fill
             (i32.shl (memory.grow (i32.const 16)) (i32.const 16)) (i32.const 1) (i32.const 1048576))))
         (drop (call $yield))
         (br $again)))"#;
-    start_hostile(&cluster, "1GiB", grow_to_900_mib)?;
-    let reason = reason_for_failure(&cluster)?;
-    assert!(reason.contains("no executor has room for more than 200 MiB"), "{reason}");
-    assert_eq!(cluster.program("hostile")?.epoch, 1);
+        start_hostile(&cluster, "1GiB", grow_to_900_mib)?;
+        let reason = reason_for_failure(&cluster)?;
+        assert!(reason.contains("no executor has room for more than 200 MiB"), "{reason}");
+        assert_eq!(cluster.program("hostile")?.epoch, 1);
 
-    _ = cluster.cli(&["retry", "hostile"]);
-    reason_for_failure(&cluster)?;
-    assert_eq!(cluster.program("hostile")?.epoch, 2);
-    for name in load.programs() {
-        assert_eq!(inspect(&cluster, &name)?.program.epoch.0, 1);
+        _ = cluster.cli(&["retry", "hostile"]);
+        reason_for_failure(&cluster)?;
+        assert_eq!(cluster.program("hostile")?.epoch, 2);
+        for name in load.programs() {
+            assert_eq!(inspect(&cluster, &name)?.program.epoch.0, 1);
+        }
+        load.finish().map(drop)
     }
-    load.finish().map(drop)
 }
 
 #[test]

@@ -42,21 +42,27 @@ fn models_that_break_off_and_users_who_stop_reading_or_vanish_break_no_promise()
     Ok(())
 }
 
-#[test]
-fn hostile_guests_harm_no_neighbour_through_a_failover_and_a_drain_and_can_be_stopped() -> Result<()>
-{
-    let cluster = cluster().as_shipped().up()?;
-    let load = Load::start(&cluster, Workload::light(2))?;
-    let hostiles = Hostiles::start(&cluster)?;
-    load.wait_until("a few turns", |counts| counts.turns >= 8)?;
-    assert!(load.programs().iter().all(|name| cluster.program(name).is_ok_and(|it| it.epoch == 1)));
-    cluster.kill("executor-0")?;
-    load.wait_until_served()?;
-    cluster.restart("executor-0")?;
-    cluster.drain("executor-1")?;
-    load.wait_until_served()?;
-    hostiles.finish()?;
-    load.finish().map(drop)
+mod as_shipped {
+    use super::*;
+
+    #[test]
+    fn hostile_guests_harm_no_neighbour_through_a_failover_and_a_drain_and_can_be_stopped()
+    -> Result<()> {
+        let cluster = cluster().as_shipped().up()?;
+        let load = Load::start(&cluster, Workload::light(2))?;
+        let hostiles = Hostiles::start(&cluster)?;
+        load.wait_until("a few turns", |counts| counts.turns >= 8)?;
+        assert!(
+            load.programs().iter().all(|name| cluster.program(name).is_ok_and(|it| it.epoch == 1))
+        );
+        cluster.kill("executor-0")?;
+        load.wait_until_served()?;
+        cluster.restart("executor-0")?;
+        cluster.drain("executor-1")?;
+        load.wait_until_served()?;
+        hostiles.finish()?;
+        load.finish().map(drop)
+    }
 }
 
 /// The first backtrace would be too long for the connection to the controller, once it was JSON, and

@@ -186,61 +186,66 @@ fn up_makes_no_new_cluster_over_one_whose_metadata_is_missing() -> Result<()> {
     cluster.program("p").map(drop)
 }
 
-#[test]
-fn a_journal_node_makes_nothing_in_a_blank_ensemble_and_a_running_controller_stays_out()
--> Result<()> {
-    let cluster = cluster().replicated(true).executors(1).anchors(1).up()?;
-    leave_a_program(&cluster)?;
-    let ours = id_of(&cluster)?;
-    let nodes = cluster.names(Role::Metadata)?;
-    let path = |name: String| cluster.dir().join(name);
-    cluster.kill_all(&[&nodes[..], &["journal-0".to_owned()]].concat())?;
-    for node in &nodes {
-        fs::rename(path(node.clone()), path(format!("{node}.real")))?;
-        fs::remove_file(path(format!("run/{node}.fingerprint")))?;
-    }
-    nodes.iter().try_for_each(|node| cluster.restart(node))?;
+mod replicated {
+    use super::*;
 
-    let complaint = cluster.restart("journal-0").expect_err("it started").to_string();
-    assert!(complaint.contains(&ours), "{complaint}");
-    // One that follows a leader has no reason to look.
-    cluster.kill("controller-1")?;
-    wait::until("the controller to meet the blank ensemble", || {
-        Ok(fs::read_to_string(path("logs/controller-0.log".into()))?.contains("holds no cluster"))
-    })?;
-
-    cluster.cli(&["down"])?;
-    for node in &nodes {
-        let dir = path(format!("{node}/version-2"));
-        for file in listing(&dir) {
-            let text = String::from_utf8_lossy(&fs::read(dir.join(file))?).into_owned();
-            assert!(!text.contains("/ledgers/LAYOUT") && !text.contains("/driftwood/"));
+    #[test]
+    fn a_journal_node_makes_nothing_in_a_blank_ensemble_and_a_running_controller_stays_out()
+    -> Result<()> {
+        let cluster = cluster().replicated(true).executors(1).anchors(1).up()?;
+        leave_a_program(&cluster)?;
+        let ours = id_of(&cluster)?;
+        let nodes = cluster.names(Role::Metadata)?;
+        let path = |name: String| cluster.dir().join(name);
+        cluster.kill_all(&[&nodes[..], &["journal-0".to_owned()]].concat())?;
+        for node in &nodes {
+            fs::rename(path(node.clone()), path(format!("{node}.real")))?;
+            fs::remove_file(path(format!("run/{node}.fingerprint")))?;
         }
-        cluster.wipe(node)?;
-        fs::rename(path(format!("{node}.real")), path(node.clone()))?;
-    }
-    cluster.cli(&["up", "--detach"])?;
-    cluster.program("p").map(drop)
-}
+        nodes.iter().try_for_each(|node| cluster.restart(node))?;
 
-#[test]
-fn journal_and_store_nodes_refuse_each_others_disks() -> Result<()> {
-    let cluster = cluster().replicated(true).executors(1).anchors(1).up()?;
-    cluster.kill_all(&["journal-0", "store-0"])?;
-    let [journal, store, aside] =
-        ["journal-0", "store-0", "aside"].map(|it| cluster.dir().join(it));
-    let swap = || {
-        [(&journal, &aside), (&store, &journal), (&aside, &store)]
-            .into_iter()
-            .try_for_each(|(from, to)| fs::rename(from, to))
-    };
-    let logs = listing(&journal.join("journal/current"));
-    swap()?;
-    for (node, owner) in [("store-0", "journal"), ("journal-0", "store")] {
-        let complaint = cluster.restart(node).expect_err("it started").to_string();
-        assert!(complaint.contains(&format!("is the disk of a {owner} node")), "{complaint}");
+        let complaint = cluster.restart("journal-0").expect_err("it started").to_string();
+        assert!(complaint.contains(&ours), "{complaint}");
+        // One that follows a leader has no reason to look.
+        cluster.kill("controller-1")?;
+        wait::until("the controller to meet the blank ensemble", || {
+            Ok(fs::read_to_string(path("logs/controller-0.log".into()))?
+                .contains("holds no cluster"))
+        })?;
+
+        cluster.cli(&["down"])?;
+        for node in &nodes {
+            let dir = path(format!("{node}/version-2"));
+            for file in listing(&dir) {
+                let text = String::from_utf8_lossy(&fs::read(dir.join(file))?).into_owned();
+                assert!(!text.contains("/ledgers/LAYOUT") && !text.contains("/driftwood/"));
+            }
+            cluster.wipe(node)?;
+            fs::rename(path(format!("{node}.real")), path(node.clone()))?;
+        }
+        cluster.cli(&["up", "--detach"])?;
+        cluster.program("p").map(drop)
     }
-    swap()?;
-    assert_eq!(listing(&journal.join("journal/current")), logs);
-    cluster.restart("journal-0").and_then(|()| cluster.restart("store-0"))
+
+    #[test]
+    fn journal_and_store_nodes_refuse_each_others_disks() -> Result<()> {
+        let cluster = cluster().replicated(true).executors(1).anchors(1).up()?;
+        cluster.kill_all(&["journal-0", "store-0"])?;
+        let [journal, store, aside] =
+            ["journal-0", "store-0", "aside"].map(|it| cluster.dir().join(it));
+        let swap = || {
+            [(&journal, &aside), (&store, &journal), (&aside, &store)]
+                .into_iter()
+                .try_for_each(|(from, to)| fs::rename(from, to))
+        };
+        let logs = listing(&journal.join("journal/current"));
+        swap()?;
+        for (node, owner) in [("store-0", "journal"), ("journal-0", "store")] {
+            let complaint = cluster.restart(node).expect_err("it started").to_string();
+            assert!(complaint.contains(&format!("is the disk of a {owner} node")), "{complaint}");
+        }
+        swap()?;
+        assert_eq!(listing(&journal.join("journal/current")), logs);
+        cluster.restart("journal-0").and_then(|()| cluster.restart("store-0"))
+    }
 }

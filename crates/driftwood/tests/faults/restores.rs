@@ -186,63 +186,73 @@ impl Drop for Process {
     }
 }
 
-/// A local cluster's store nodes are indexed in its metadata nodes, so these are started by hand.
-#[test]
-fn a_copy_of_the_metadata_nodes_disks_is_in_doubt_and_the_disks_themselves_are_not() -> Result<()> {
-    const TOKEN: &str = "a-token-that-is-long-enough-for-a-test";
-    let (network, dir) = (Loopback::claim()?, tempfile::tempdir()?);
-    let store = dir.path().join("store");
-    fs::write(dir.path().join("key"), rand::random::<[u8; 32]>())?;
-    let start_at = |first: u8, disks: &str, store: &str| -> Result<Vec<Process>> {
-        let peers = [0, 1, 2].map(|host| format!("{network}.{}:2181", first + host));
-        let servers = peers.join(",");
-        let metadata = peers.iter().enumerate().map(|(index, address)| {
+mod replicated {
+    use super::*;
+
+    /// A local cluster's store nodes are indexed in its metadata nodes, so these are started by hand.
+    #[test]
+    fn a_copy_of_the_metadata_nodes_disks_is_in_doubt_and_the_disks_themselves_are_not()
+    -> Result<()> {
+        const TOKEN: &str = "a-token-that-is-long-enough-for-a-test";
+        let (network, dir) = (Loopback::claim()?, tempfile::tempdir()?);
+        let store = dir.path().join("store");
+        fs::write(dir.path().join("key"), rand::random::<[u8; 32]>())?;
+        let start_at = |first: u8, disks: &str, store: &str| -> Result<Vec<Process>> {
+            let peers = [0, 1, 2].map(|host| format!("{network}.{}:2181", first + host));
+            let servers = peers.join(",");
+            let metadata = peers.iter().enumerate().map(|(index, address)| {
             format!("metadata --name m{index} --dir {disks}/{index} --listen {address} --peers {servers}")
         });
-        let controller = format!(
-            "controller --name c --dir c{first} --listen {network}.{first}:7000 \
+            let controller = format!(
+                "controller --name c --dir c{first} --listen {network}.{first}:7000 \
              --control-listen {network}.{first}:7001 --secrets-key-file key --metadata zk://{servers} --journal file://{0}/journal \
              --store file://{0}/{store}",
-            dir.path().display()
-        );
-        let spawn = |args: String| {
-            let mut node = Command::new(DRIFTWOOD);
-            node.current_dir(dir.path())
-                .arg("node")
-                .args(args.split(' '))
-                .env("DRIFTWOOD_TOKEN", TOKEN);
-            let log = dir.path().join(format!("log-{first}"));
-            let log = fs::File::options().create(true).append(true).open(log)?;
-            Ok(Process(node.stdout(Stdio::null()).stderr(log).spawn()?))
+                dir.path().display()
+            );
+            let spawn = |args: String| {
+                let mut node = Command::new(DRIFTWOOD);
+                node.current_dir(dir.path())
+                    .arg("node")
+                    .args(args.split(' '))
+                    .env("DRIFTWOOD_TOKEN", TOKEN);
+                let log = dir.path().join(format!("log-{first}"));
+                let log = fs::File::options().create(true).append(true).open(log)?;
+                Ok(Process(node.stdout(Stdio::null()).stderr(log).spawn()?))
+            };
+            metadata.chain([controller]).map(spawn).collect()
         };
-        metadata.chain([controller]).map(spawn).collect()
-    };
-    let start = |disks| start_at(1, disks, "store");
-    let run = || -> Result<_> {
-        let (nodes, before) = (start("original")?, newest_generation(&store));
-        wait::until("a confirmed generation", || Ok(newest_generation(&store) > before + 1))?;
-        Ok(nodes)
-    };
-    drop(run()?);
-    for paths in [["original", "copy"], ["original", "drill"], ["store", "drills-store"]] {
-        ensure!(
-            Command::new("cp").current_dir(dir.path()).arg("-a").args(paths).status()?.success()
-        );
+        let start = |disks| start_at(1, disks, "store");
+        let run = || -> Result<_> {
+            let (nodes, before) = (start("original")?, newest_generation(&store));
+            wait::until("a confirmed generation", || Ok(newest_generation(&store) > before + 1))?;
+            Ok(nodes)
+        };
+        drop(run()?);
+        for paths in [["original", "copy"], ["original", "drill"], ["store", "drills-store"]] {
+            ensure!(
+                Command::new("cp")
+                    .current_dir(dir.path())
+                    .arg("-a")
+                    .args(paths)
+                    .status()?
+                    .success()
+            );
+        }
+
+        let (nodes, client) =
+            (start("copy")?, Client::remote(DRIFTWOOD, &format!("http://{network}.1:7000")));
+        wait::until("the copy to be noticed", || {
+            let status = client.command().env("DRIFTWOOD_TOKEN", TOKEN).arg("status").output()?;
+            Ok(String::from_utf8(status.stdout)?.contains("has been copied to other disks"))
+        })?;
+        drop(nodes);
+
+        // As with store nodes, no generation of the original's shows in this one's store.
+        let _original = run()?;
+        let mut drill = start_at(4, "drill", "drills-store")?;
+        wait::until("the drill's controller to stop", || Ok(drill[3].0.try_wait()?.is_some()))?;
+        let log = fs::read_to_string(dir.path().join("log-4"))?;
+        assert!(log.contains("this one's metadata is a copy"), "{log}");
+        Ok(())
     }
-
-    let (nodes, client) =
-        (start("copy")?, Client::remote(DRIFTWOOD, &format!("http://{network}.1:7000")));
-    wait::until("the copy to be noticed", || {
-        let status = client.command().env("DRIFTWOOD_TOKEN", TOKEN).arg("status").output()?;
-        Ok(String::from_utf8(status.stdout)?.contains("has been copied to other disks"))
-    })?;
-    drop(nodes);
-
-    // As with store nodes, no generation of the original's shows in this one's store.
-    let _original = run()?;
-    let mut drill = start_at(4, "drill", "drills-store")?;
-    wait::until("the drill's controller to stop", || Ok(drill[3].0.try_wait()?.is_some()))?;
-    let log = fs::read_to_string(dir.path().join("log-4"))?;
-    assert!(log.contains("this one's metadata is a copy"), "{log}");
-    Ok(())
 }

@@ -74,9 +74,13 @@ fn fill_the_disk(replicated: bool) -> Result<()> {
     load.finish().map(drop)
 }
 
-#[test]
-fn starts_copies_and_store_nodes_give_way_to_the_journal_in_that_order() -> Result<()> {
-    with_own_mounts(|| fill_the_disk(true))
+mod replicated {
+    use super::*;
+
+    #[test]
+    fn starts_copies_and_store_nodes_give_way_to_the_journal_in_that_order() -> Result<()> {
+        with_own_mounts(|| fill_the_disk(true))
+    }
 }
 
 #[test]

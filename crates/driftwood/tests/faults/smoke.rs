@@ -14,14 +14,18 @@ fn play_smoke(replicated: bool) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn the_smoke_workload_breaks_no_promise_on_embedded_stores() -> Result<()> {
-    play_smoke(false)
-}
+mod as_shipped {
+    use super::*;
 
-#[test]
-fn the_smoke_workload_breaks_no_promise_on_replicated_stores() -> Result<()> {
-    play_smoke(true)
+    #[test]
+    fn the_smoke_workload_breaks_no_promise_on_embedded_stores() -> Result<()> {
+        play_smoke(false)
+    }
+
+    #[test]
+    fn the_smoke_workload_breaks_no_promise_on_replicated_stores() -> Result<()> {
+        play_smoke(true)
+    }
 }
 
 #[test]

@@ -33,24 +33,46 @@ fn fail_over(cluster: &Cluster, load: &Load) -> Result<()> {
     cluster.restart(&owner)
 }
 
-/// Only one node is harmed at a time, so whichever leads ZooKeeper has its turn.
-#[test]
-fn an_executor_fails_over_while_any_one_store_node_or_the_leader_is_paused_or_dead() -> Result<()> {
-    let (cluster, load) = load_on(cluster().as_shipped())?;
-    let mut nodes = vec![cluster.names(Role::Journal)?.remove(0), leader(&cluster)?];
-    nodes.extend(cluster.names(Role::Metadata)?);
-    for node in &nodes {
-        cluster.pause(node)?;
-        fail_over(&cluster, &load).with_context(|| format!("with {node} paused"))?;
-        cluster.resume(node)?;
+mod as_shipped {
+    use super::*;
+
+    /// Only one node is harmed at a time, so whichever leads ZooKeeper has its turn.
+    #[test]
+    fn an_executor_fails_over_while_any_one_store_node_or_the_leader_is_paused_or_dead()
+    -> Result<()> {
+        let (cluster, load) = load_on(cluster().as_shipped())?;
+        let mut nodes = vec![cluster.names(Role::Journal)?.remove(0), leader(&cluster)?];
+        nodes.extend(cluster.names(Role::Metadata)?);
+        for node in &nodes {
+            cluster.pause(node)?;
+            fail_over(&cluster, &load).with_context(|| format!("with {node} paused"))?;
+            cluster.resume(node)?;
+        }
+        nodes[1] = leader(&cluster)?;
+        for node in &nodes {
+            cluster.kill(node)?;
+            fail_over(&cluster, &load).with_context(|| format!("with {node} dead"))?;
+            cluster.restart(node)?;
+        }
+        load.finish().map(drop)
     }
-    nodes[1] = leader(&cluster)?;
-    for node in &nodes {
-        cluster.kill(node)?;
-        fail_over(&cluster, &load).with_context(|| format!("with {node} dead"))?;
-        cluster.restart(node)?;
+
+    #[test]
+    fn with_two_bookies_dead_output_stops_and_nothing_resets_until_one_returns() -> Result<()> {
+        let (cluster, load) = load_on(cluster().as_shipped())?;
+        let dead = &cluster.names(Role::Journal)?[1..];
+        cluster.kill_all(dead)?;
+        let blocked = Instant::now();
+        wait::until("the outage to be reported", || {
+            Ok(cluster.cli(&["status"])?.contains("waiting for the journal"))
+        })?;
+        assert_eq!(load.served_since(blocked), 0, "output got out ahead of the journal");
+        cluster.restart(&dead[0])?;
+        load.wait_until_served()?;
+        fail_over(&cluster, &load)?;
+        assert_eq!(load.finish()?.reconnects, 0);
+        Ok(())
     }
-    load.finish().map(drop)
 }
 
 #[test]
@@ -80,23 +102,6 @@ fn an_executor_that_dies_while_no_controller_leads_is_replaced_once_one_does() -
     cluster.restart(&controllers[1])?;
     load.wait_until_served()?;
     load.finish().map(drop)
-}
-
-#[test]
-fn with_two_bookies_dead_output_stops_and_nothing_resets_until_one_returns() -> Result<()> {
-    let (cluster, load) = load_on(cluster().as_shipped())?;
-    let dead = &cluster.names(Role::Journal)?[1..];
-    cluster.kill_all(dead)?;
-    let blocked = Instant::now();
-    wait::until("the outage to be reported", || {
-        Ok(cluster.cli(&["status"])?.contains("waiting for the journal"))
-    })?;
-    assert_eq!(load.served_since(blocked), 0, "output got out ahead of the journal");
-    cluster.restart(&dead[0])?;
-    load.wait_until_served()?;
-    fail_over(&cluster, &load)?;
-    assert_eq!(load.finish()?.reconnects, 0);
-    Ok(())
 }
 
 #[test]

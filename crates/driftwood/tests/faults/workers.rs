@@ -115,29 +115,33 @@ fn the_systemd_unit_leaves_workers_to_their_executor() {
     }
 }
 
-/// Recurses, and then computes for hours on the way back, where Wasmtime never checks the time.
-#[test]
-fn a_guest_that_cannot_be_interrupted_holds_up_no_neighbour_and_can_be_stopped() -> Result<()> {
-    let roots = "f64.sqrt ".repeat(40_000);
-    let module = wat::parse_str(format!(
-        r#"(module (memory (export "memory") 1)
+mod as_shipped {
+    use super::*;
+
+    /// Recurses, and then computes for hours on the way back, where Wasmtime never checks the time.
+    #[test]
+    fn a_guest_that_cannot_be_interrupted_holds_up_no_neighbour_and_can_be_stopped() -> Result<()> {
+        let roots = "f64.sqrt ".repeat(40_000);
+        let module = wat::parse_str(format!(
+            r#"(module (memory (export "memory") 1)
             (func $down (param i32)
                 (if (local.get 0) (then (call $down (i32.sub (local.get 0) (i32.const 1)))))
                 i32.const 0 i32.const 0 f64.load {roots} f64.store)
             (func (export "_start")
                 (f64.store (i32.const 0) (f64.const 3))
                 (loop $again (call $down (i32.const 50_000)) (br $again))))"#
-    ))?;
-    let cluster = cluster().as_shipped().executors(1).up()?;
-    deploy_wasm(&cluster, "stuck", &module, "")?;
-    let names = ["a", "b", "c"];
-    names.iter().try_for_each(|name| cluster.start("stuck", name, &[]).map(drop))?;
+        ))?;
+        let cluster = cluster().as_shipped().executors(1).up()?;
+        deploy_wasm(&cluster, "stuck", &module, "")?;
+        let names = ["a", "b", "c"];
+        names.iter().try_for_each(|name| cluster.start("stuck", name, &[]).map(drop))?;
 
-    let load = Load::start(&cluster, Workload::light(2))?;
-    load.wait_until("a few turns", |counts| counts.turns >= 4)?;
-    for name in names {
-        cluster.cli(&["stop", name])?;
-        assert_eq!(cluster.program(name)?.state, "exited");
+        let load = Load::start(&cluster, Workload::light(2))?;
+        load.wait_until("a few turns", |counts| counts.turns >= 4)?;
+        for name in names {
+            cluster.cli(&["stop", name])?;
+            assert_eq!(cluster.program(name)?.state, "exited");
+        }
+        load.finish().map(drop)
     }
-    load.finish().map(drop)
 }

@@ -235,41 +235,47 @@ fn users_who_come_at_any_moment_of_the_putting_away_are_each_served_once() -> Re
     .map(drop)
 }
 
-#[test]
-fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() -> Result<()> {
-    let cluster = cluster("")?;
-    assert_eq!(visit(&cluster.start("probe", "dormouse", &[])?, "count")?, "1");
-    let program = await_long_sleep(&cluster, "dormouse")?;
-    empty_disks(&cluster)?;
-    cluster.cli(&["key", "rotate"])?;
-    wait::for_value("no object to be under the first key", 3 * wait::TIMEOUT, || {
-        let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
-        Ok((keys[0].objects == Some(0)).then_some(()))
-    })?;
-    // An idle executor's log would keep the old key for six minutes. The simulation waits for that.
-    for executor in cluster.names(Role::Executor)? {
-        cluster.kill(&executor)?;
-        cluster.restart(&executor)?;
-    }
-    wait::for_value("the first key to be unneeded", 3 * wait::TIMEOUT, || {
-        let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
-        Ok((keys[0].state == KeyState::Unneeded).then_some(()))
-    })?;
-    cluster.cli(&["key", "retire"])?;
+mod long {
+    use super::*;
 
-    let Inspection { history, program: view, .. } = json(&cluster, &["inspect", "dormouse"])?;
-    assert_eq!(view.epoch.0, program.epoch);
-    let object =
-        cluster.dir().join("embedded/store").join(history.latest.checkpoint.layers[0].key(view.id));
-    let backup = fs::read(&object)?;
-    fs::write(&object, &backup[1..])?;
-    wait::for_value("`status` to name it", 3 * wait::TIMEOUT, || {
-        let problems = json::<StatusView>(&cluster, &["status"])?.problems;
-        Ok(problems.into_iter().find(|problem| problem.contains("dormouse")))
-    })?;
-    fs::write(&object, &backup)?;
-    assert_eq!(visit(&program, "count")?, "2");
-    Ok(())
+    #[test]
+    fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() -> Result<()> {
+        let cluster = cluster("")?;
+        assert_eq!(visit(&cluster.start("probe", "dormouse", &[])?, "count")?, "1");
+        let program = await_long_sleep(&cluster, "dormouse")?;
+        empty_disks(&cluster)?;
+        cluster.cli(&["key", "rotate"])?;
+        wait::for_value("no object to be under the first key", 3 * wait::TIMEOUT, || {
+            let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
+            Ok((keys[0].objects == Some(0)).then_some(()))
+        })?;
+        // An idle executor's log would keep the old key for six minutes. The simulation waits for that.
+        for executor in cluster.names(Role::Executor)? {
+            cluster.kill(&executor)?;
+            cluster.restart(&executor)?;
+        }
+        wait::for_value("the first key to be unneeded", 3 * wait::TIMEOUT, || {
+            let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
+            Ok((keys[0].state == KeyState::Unneeded).then_some(()))
+        })?;
+        cluster.cli(&["key", "retire"])?;
+
+        let Inspection { history, program: view, .. } = json(&cluster, &["inspect", "dormouse"])?;
+        assert_eq!(view.epoch.0, program.epoch);
+        let object = cluster
+            .dir()
+            .join("embedded/store")
+            .join(history.latest.checkpoint.layers[0].key(view.id));
+        let backup = fs::read(&object)?;
+        fs::write(&object, &backup[1..])?;
+        wait::for_value("`status` to name it", 3 * wait::TIMEOUT, || {
+            let problems = json::<StatusView>(&cluster, &["status"])?.problems;
+            Ok(problems.into_iter().find(|problem| problem.contains("dormouse")))
+        })?;
+        fs::write(&object, &backup)?;
+        assert_eq!(visit(&program, "count")?, "2");
+        Ok(())
+    }
 }
 
 #[test]

@@ -31,17 +31,21 @@ fn assert_script_passes(project: &Project) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_python_script_has_its_environment_its_files_and_late_imports() -> Result<()> {
-    let project = Project::new("python")?;
-    project.write("main.py", include_str!("script.py"))?;
-    let requirements = fs::read_to_string(project.path("requirements.txt"))?;
-    project.write("requirements.txt", &(requirements + "urllib3<3"))?;
-    project.write("plugins/late.py", "from . import sibling")?;
-    project.write("plugins/sibling.py", "ANSWER = 42")?;
-    project.write("prompt.txt", "Be brief.")?;
-    project.write(".env", "KEY=secret")?;
-    assert_script_passes(&project)
+mod long {
+    use super::*;
+
+    #[test]
+    fn a_python_script_has_its_environment_its_files_and_late_imports() -> Result<()> {
+        let project = Project::new("python")?;
+        project.write("main.py", include_str!("script.py"))?;
+        let requirements = fs::read_to_string(project.path("requirements.txt"))?;
+        project.write("requirements.txt", &(requirements + "urllib3<3"))?;
+        project.write("plugins/late.py", "from . import sibling")?;
+        project.write("plugins/sibling.py", "ANSWER = 42")?;
+        project.write("prompt.txt", "Be brief.")?;
+        project.write(".env", "KEY=secret")?;
+        assert_script_passes(&project)
+    }
 }
 
 #[test]

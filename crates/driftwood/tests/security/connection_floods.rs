@@ -68,15 +68,19 @@ fn flood(tls: bool, ports: &[(Role, usize)], opening: &[u8]) -> Result<()> {
     load.finish().map(drop)
 }
 
-#[test]
-fn requests_that_never_end_exhaust_neither_an_anchor_nor_the_api() -> Result<()> {
-    flood(false, &[(Role::Anchor, 0), (Role::Controller, 0)], b"GET / HTTP/1.1\r\nHost: ")
-}
+mod as_shipped {
+    use super::*;
 
-#[test]
-fn handshakes_that_never_end_exhaust_neither_an_anchor_nor_a_controller() -> Result<()> {
-    let ports = [(Role::Anchor, 1), (Role::Controller, 0), (Role::Controller, 1)];
-    flood(true, &ports, &[0x16, 3, 1, 0x10, 0])
+    #[test]
+    fn requests_that_never_end_exhaust_neither_an_anchor_nor_the_api() -> Result<()> {
+        flood(false, &[(Role::Anchor, 0), (Role::Controller, 0)], b"GET / HTTP/1.1\r\nHost: ")
+    }
+
+    #[test]
+    fn handshakes_that_never_end_exhaust_neither_an_anchor_nor_a_controller() -> Result<()> {
+        let ports = [(Role::Anchor, 1), (Role::Controller, 0), (Role::Controller, 1)];
+        flood(true, &ports, &[0x16, 3, 1, 0x10, 0])
+    }
 }
 
 #[test]

@@ -102,9 +102,35 @@ fn embedded_stores_hold_no_conversation_environment_console_module_or_secret() -
     nothing_private_is_on_any_disk(&cluster().executors(2).up()?)
 }
 
-#[test]
-fn replicated_stores_hold_no_conversation_environment_console_module_or_secret() -> Result<()> {
-    nothing_private_is_on_any_disk(&cluster().executors(2).replicated(true).up()?)
+mod replicated {
+    use super::*;
+
+    #[test]
+    fn replicated_stores_hold_no_conversation_environment_console_module_or_secret() -> Result<()> {
+        nothing_private_is_on_any_disk(&cluster().executors(2).replicated(true).up()?)
+    }
+
+    #[test]
+    fn the_controllers_key_file_is_replaced_one_controller_at_a_time() -> Result<()> {
+        let (cluster, load) = sleepers(cluster().replicated(true), 1)?;
+        let (file, old) = (cluster.dir().join("secrets.key"), cluster.dir().join("old.key"));
+        fs::copy(&file, &old)?;
+        fs::write(&file, marker())?;
+        for old in [Some(old), None] {
+            let leader = json::<StatusView>(&cluster, "status")?.leader.context("nobody leads")?;
+            let mut controllers = cluster.names(Role::Controller)?;
+            controllers.sort_by_key(|name| *name == leader);
+            for name in controllers {
+                cluster.kill(&name)?;
+                let mut up = cluster.command();
+                up.envs(old.iter().map(|old| ("DRIFTWOOD_OLD_SECRETS_KEY_FILE", old)));
+                ensure!(up.args(["up", "--detach", "--only", &name]).status()?.success());
+                wait_until_green(&cluster)?;
+            }
+        }
+        wipe_every_executor(&cluster)?;
+        load.finish().map(drop)
+    }
 }
 
 #[test]
@@ -132,24 +158,28 @@ fn two_programs_layers_that_are_swapped_in_the_store_are_put_right() -> Result<(
     load.finish().map(drop)
 }
 
-#[test]
-fn a_sleeper_outlives_a_rotation_and_then_the_retirement_of_the_key_that_it_slept_under()
--> Result<()> {
-    let (cluster, load) = sleepers(cluster(), 1)?;
-    let states = |command| -> Result<Vec<_>> {
-        let keys = json::<KeysView>(&cluster, command)?.keys;
-        Ok(keys.iter().map(|key| (key.id.0, key.state)).collect())
-    };
-    assert!(cluster.cli(&["key", "rotate"])?.contains("key 2"));
-    assert_eq!(states("key retire")?, [(1, KeyState::Needed), (2, KeyState::Current)]);
-    wipe_every_executor(&cluster)?;
+mod long {
+    use super::*;
 
-    wait::for_value("the first key to be unneeded", UNNEEDED_WITHIN, || {
-        Ok((states("key list")?[0] == (1, KeyState::Unneeded)).then_some(()))
-    })?;
-    assert_eq!(states("key retire")?, [(2, KeyState::Current)]);
-    wipe_every_executor(&cluster)?;
-    load.finish().map(drop)
+    #[test]
+    fn a_sleeper_outlives_a_rotation_and_then_the_retirement_of_the_key_that_it_slept_under()
+    -> Result<()> {
+        let (cluster, load) = sleepers(cluster(), 1)?;
+        let states = |command| -> Result<Vec<_>> {
+            let keys = json::<KeysView>(&cluster, command)?.keys;
+            Ok(keys.iter().map(|key| (key.id.0, key.state)).collect())
+        };
+        assert!(cluster.cli(&["key", "rotate"])?.contains("key 2"));
+        assert_eq!(states("key retire")?, [(1, KeyState::Needed), (2, KeyState::Current)]);
+        wipe_every_executor(&cluster)?;
+
+        wait::for_value("the first key to be unneeded", UNNEEDED_WITHIN, || {
+            Ok((states("key list")?[0] == (1, KeyState::Unneeded)).then_some(()))
+        })?;
+        assert_eq!(states("key retire")?, [(2, KeyState::Current)]);
+        wipe_every_executor(&cluster)?;
+        load.finish().map(drop)
+    }
 }
 
 #[test]
@@ -166,26 +196,4 @@ fn busy_programs_outlive_rotations_between_failovers() -> Result<()> {
     }
     assert_eq!(load.finish()?.reconnects, 0);
     Ok(())
-}
-
-#[test]
-fn the_controllers_key_file_is_replaced_one_controller_at_a_time() -> Result<()> {
-    let (cluster, load) = sleepers(cluster().replicated(true), 1)?;
-    let (file, old) = (cluster.dir().join("secrets.key"), cluster.dir().join("old.key"));
-    fs::copy(&file, &old)?;
-    fs::write(&file, marker())?;
-    for old in [Some(old), None] {
-        let leader = json::<StatusView>(&cluster, "status")?.leader.context("nobody leads")?;
-        let mut controllers = cluster.names(Role::Controller)?;
-        controllers.sort_by_key(|name| *name == leader);
-        for name in controllers {
-            cluster.kill(&name)?;
-            let mut up = cluster.command();
-            up.envs(old.iter().map(|old| ("DRIFTWOOD_OLD_SECRETS_KEY_FILE", old)));
-            ensure!(up.args(["up", "--detach", "--only", &name]).status()?.success());
-            wait_until_green(&cluster)?;
-        }
-    }
-    wipe_every_executor(&cluster)?;
-    load.finish().map(drop)
 }

@@ -84,39 +84,51 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     Ok(())
 }
 
-#[test]
-fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_opens_nothing()
--> Result<()> {
-    let cluster = cluster().replicated(true).tls(true).executors(2).up()?;
-    let (file, certs) = (file_of(&cluster)?, cluster.dir().join("certs"));
-    let run = |args: &[&str]| cluster.cli(&[&["certs", &certs.to_string_lossy()], args].concat());
-    run(&["stolen"])?;
-    run(&["--new-authority"])?;
-    restart_with(&cluster, &[])?;
+mod long {
+    use super::*;
 
-    // Half of the nodes change their keys, and work with the half that have not yet.
-    let load = Load::start(&cluster, Workload::light(2))?;
-    run(&["localhost,127.0.0.1"])?;
-    for node in &file.nodes {
-        run(&[&format!("{},localhost,127.0.0.1", node.name), "--role", &node.role.to_string()])?;
-    }
-    for node in ["metadata-0", "journal-0", "store-0", "controller-0", "executor-0"] {
-        cluster.kill(node)?;
-        cluster.restart(node)?;
-    }
-    cluster.migrate(&load.program(0), None)?;
-    load.wait_until_served()?;
-    load.finish()?;
+    #[test]
+    fn the_authority_is_replaced_under_load_and_a_key_that_was_left_behind_then_opens_nothing()
+    -> Result<()> {
+        let cluster = cluster().replicated(true).tls(true).executors(2).up()?;
+        let (file, certs) = (file_of(&cluster)?, cluster.dir().join("certs"));
+        let run =
+            |args: &[&str]| cluster.cli(&[&["certs", &certs.to_string_lossy()], args].concat());
+        run(&["stolen"])?;
+        run(&["--new-authority"])?;
+        restart_with(&cluster, &[])?;
 
-    assert_eq!(run(&["--revoke-old"])?.trim(), format!("{}/stolen is revoked", certs.display()));
-    restart_with(&cluster, &[])?;
-    let stolen = Credentials::load(&certs.join("stolen"))?;
-    block_on(async {
-        for controller in file.with_role(Role::Controller) {
-            assert!(is_rejected(stolen.connector(), &controller.address(1)).await?);
+        // Half of the nodes change their keys, and work with the half that have not yet.
+        let load = Load::start(&cluster, Workload::light(2))?;
+        run(&["localhost,127.0.0.1"])?;
+        for node in &file.nodes {
+            run(&[
+                &format!("{},localhost,127.0.0.1", node.name),
+                "--role",
+                &node.role.to_string(),
+            ])?;
         }
-        assert_stores_refuse(&file, &stolen).await
-    })
+        for node in ["metadata-0", "journal-0", "store-0", "controller-0", "executor-0"] {
+            cluster.kill(node)?;
+            cluster.restart(node)?;
+        }
+        cluster.migrate(&load.program(0), None)?;
+        load.wait_until_served()?;
+        load.finish()?;
+
+        assert_eq!(
+            run(&["--revoke-old"])?.trim(),
+            format!("{}/stolen is revoked", certs.display())
+        );
+        restart_with(&cluster, &[])?;
+        let stolen = Credentials::load(&certs.join("stolen"))?;
+        block_on(async {
+            for controller in file.with_role(Role::Controller) {
+                assert!(is_rejected(stolen.connector(), &controller.address(1)).await?);
+            }
+            assert_stores_refuse(&file, &stolen).await
+        })
+    }
 }
 
 async fn assert_stores_refuse(file: &ClusterFile, key: &Credentials) -> Result<()> {

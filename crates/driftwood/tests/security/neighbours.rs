@@ -99,39 +99,45 @@ fn no_port_tells_a_caller_without_credentials_anything_of_a_program() -> Result<
     Ok(())
 }
 
-#[test]
-fn replicated_stores_ask_for_a_certificate_by_default_and_the_api_only_for_the_token() -> Result<()>
-{
-    let cluster = cluster().replicated(true).executors(1).up()?;
-    let file = file_of(&cluster)?;
-    block_on(async {
-        let mut tried = 0;
-        for (role, port, address) in open_ports(&file).await {
-            match (role, port) {
-                (Role::Journal | Role::Store, 0) => {
-                    assert_eq!(read_from_bookie(None, &address).await?, EUA);
-                }
-                (Role::Metadata, 0..3) => {
-                    assert!(ignores_plaintext(&address).await?, "{role} {port}");
-                    let anonymous =
-                        Connector::trusting(&cluster.dir().join("certs"), Role::Metadata.into())?;
-                    assert!(is_rejected(&anonymous, &address).await?, "{role} {port}");
-                }
-                (Role::Controller, 1) => assert_eq!(pose_as_anchor(&Tcp, &address).await, None),
-                _ => continue,
-            }
-            tried += 1;
-        }
-        // Only ZooKeeper's leader listens for followers.
-        assert_eq!(tried, 6 + 7 + 2);
-        Ok(())
-    })?;
+mod replicated {
+    use super::*;
 
-    let mut api = TcpStream::connect(file.api.strip_prefix("http://").context("not http")?)?;
-    write!(api, "GET /v1/programs HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", file.token)?;
-    let answer = std::io::read_to_string(api)?;
-    assert!(answer.contains(" 200 ") && answer.ends_with("[]"), "{answer}");
-    Ok(())
+    #[test]
+    fn replicated_stores_ask_for_a_certificate_by_default_and_the_api_only_for_the_token()
+    -> Result<()> {
+        let cluster = cluster().replicated(true).executors(1).up()?;
+        let file = file_of(&cluster)?;
+        block_on(async {
+            let mut tried = 0;
+            for (role, port, address) in open_ports(&file).await {
+                match (role, port) {
+                    (Role::Journal | Role::Store, 0) => {
+                        assert_eq!(read_from_bookie(None, &address).await?, EUA);
+                    }
+                    (Role::Metadata, 0..3) => {
+                        assert!(ignores_plaintext(&address).await?, "{role} {port}");
+                        let anonymous = Connector::trusting(
+                            &cluster.dir().join("certs"),
+                            Role::Metadata.into(),
+                        )?;
+                        assert!(is_rejected(&anonymous, &address).await?, "{role} {port}");
+                    }
+                    (Role::Controller, 1) => assert_eq!(pose_as_anchor(&Tcp, &address).await, None),
+                    _ => continue,
+                }
+                tried += 1;
+            }
+            // Only ZooKeeper's leader listens for followers.
+            assert_eq!(tried, 6 + 7 + 2);
+            Ok(())
+        })?;
+
+        let mut api = TcpStream::connect(file.api.strip_prefix("http://").context("not http")?)?;
+        write!(api, "GET /v1/programs HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", file.token)?;
+        let answer = std::io::read_to_string(api)?;
+        assert!(answer.contains(" 200 ") && answer.ends_with("[]"), "{answer}");
+        Ok(())
+    }
 }
 
 #[test]

@@ -61,21 +61,29 @@ fn a_secret_reaches_its_server_and_no_heap_journal_checkpoint_metadata_or_log() 
     Ok(())
 }
 
-#[test]
-fn a_programs_environment_is_not_left_in_the_metadata_nodes_own_logs() -> Result<()> {
-    let cluster = cluster().replicated(true).executors(1).up()?;
-    let [private, in_manifest] = [(); 2].map(|()| marker());
-    Forwarder::start(&cluster, PLAIN_REQUEST, &format!("env = {{ MARKER = '{in_manifest}' }}"))?;
-    cluster.start(forwarder::NAME, "private", &[("NOTE", private.clone())])?;
-    cluster.remove("private")?;
-    for node in cluster.names(Role::Metadata)? {
-        let dir = cluster.node(&node)?.dir;
-        assert!(!files_with(&dir, "specs/2").is_empty());
-        for text in [&private, &in_manifest] {
-            assert_eq!(files_with(&dir, text), Vec::<PathBuf>::new());
+mod replicated {
+    use super::*;
+
+    #[test]
+    fn a_programs_environment_is_not_left_in_the_metadata_nodes_own_logs() -> Result<()> {
+        let cluster = cluster().replicated(true).executors(1).up()?;
+        let [private, in_manifest] = [(); 2].map(|()| marker());
+        Forwarder::start(
+            &cluster,
+            PLAIN_REQUEST,
+            &format!("env = {{ MARKER = '{in_manifest}' }}"),
+        )?;
+        cluster.start(forwarder::NAME, "private", &[("NOTE", private.clone())])?;
+        cluster.remove("private")?;
+        for node in cluster.names(Role::Metadata)? {
+            let dir = cluster.node(&node)?.dir;
+            assert!(!files_with(&dir, "specs/2").is_empty());
+            for text in [&private, &in_manifest] {
+                assert_eq!(files_with(&dir, text), Vec::<PathBuf>::new());
+            }
         }
+        Ok(())
     }
-    Ok(())
 }
 
 fn is_in_memory(cluster: &Cluster, node: &str, text: &str) -> Result<bool> {

@@ -23,72 +23,80 @@ const TLS_ALERT: u8 = 0x15;
 /// BookKeeper's "unauthorised".
 pub const EUA: i32 = 102;
 
-#[test]
-fn a_replicated_cluster_under_tls_keeps_its_promises_through_a_death_in_every_role() -> Result<()> {
-    let cluster = cluster().replicated(true).tls(true).up()?;
-    let load = Load::start(&cluster, Workload::light(3))?;
-    cluster.migrate(&load.program(1), None)?;
-    let executor = cluster.executor_of(&load.program(0))?;
-    for node in [&executor, "journal-0", "metadata-0", "controller-0", "store-0"] {
-        cluster.kill(node)?;
-        load.wait_until_served()?;
-        cluster.wipe(node)?;
-        cluster.restart(node)?;
-    }
-    cluster.migrate(&load.program(2), None)?;
-    load.wait_until_served()?;
-    load.finish().map(drop)
-}
+mod replicated {
+    use super::*;
 
-#[test]
-fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Result<()> {
-    let cluster = cluster().replicated(true).tls(true).up()?;
-    let (file, member) = (file_of(&cluster)?, credentials(&cluster)?);
-    let foreign = tempfile::tempdir()?;
-    let forged = foreign.path().join("node");
-    Authority::open(foreign.path())?.issue(&["127.0.0.1"], Roles::ALL, &forged)?;
-    // It believes the cluster, so that any refusal is the cluster's.
-    std::fs::copy(member.authority_file(), forged.join("ca.pem"))?;
-    let impostor = Credentials::load(&forged)?;
-    let anonymous = Connector::trusting(&forged, Roles::ALL)?;
-
-    block_on(async {
-        let mut tried = 0;
-        for (role, port, address) in open_ports(&file).await {
-            tried += 1;
-            if matches!((role, port), (Role::Journal | Role::Store, 0)) {
-                assert!(read_from_bookie(Some(&member), &address).await? != EUA);
-                assert_eq!(read_from_bookie(None, &address).await?, EUA);
-                assert!(read_from_bookie(Some(&impostor), &address).await.is_err());
-                continue;
-            }
-            MutualTls(member.clone()).connect(&address).await.with_context(|| address.clone())?;
-            assert!(ignores_plaintext(&address).await?, "{role} {port}");
-            assert!(is_rejected(impostor.connector(), &address).await?, "{role} {port}");
-            // The API asks for a token instead, and metrics are for anybody.
-            let is_metrics =
-                file.nodes.iter().any(|it| it.metrics == Some(format!("https://{address}")));
-            if (role, port) != (Role::Controller, 0) && !is_metrics {
-                assert!(is_rejected(&anonymous, &address).await?, "{role} {port}");
-            }
+    #[test]
+    fn a_replicated_cluster_under_tls_keeps_its_promises_through_a_death_in_every_role()
+    -> Result<()> {
+        let cluster = cluster().replicated(true).tls(true).up()?;
+        let load = Load::start(&cluster, Workload::light(3))?;
+        cluster.migrate(&load.program(1), None)?;
+        let executor = cluster.executor_of(&load.program(0))?;
+        for node in [&executor, "journal-0", "metadata-0", "controller-0", "store-0"] {
+            cluster.kill(node)?;
+            load.wait_until_served()?;
+            cluster.wipe(node)?;
+            cluster.restart(node)?;
         }
-        // All but the users' port, and two of the three on which ZooKeeper's leader takes followers.
-        assert_eq!(tried, file.nodes.iter().map(|node| node.ports.len()).sum::<usize>() - 3);
-        Ok(())
-    })?;
-
-    // An operator needs ca.pem and the token, and either controller will do.
-    std::fs::remove_file(impostor.identity_file())?;
-    for api in &file.apis {
-        let list = |certs: &_, token: &str| {
-            let mut command = Client::remote(DRIFTWOOD, api).command();
-            command.env("DRIFTWOOD_CERTS", certs).env("DRIFTWOOD_TOKEN", token).arg("nodes");
-            command.output().map(|output| output.status.success())
-        };
-        assert!(list(forged.as_path(), &file.token)?);
-        assert!(!list(&forged, "guess")? && !list(foreign.path(), &file.token)?);
+        cluster.migrate(&load.program(2), None)?;
+        load.wait_until_served()?;
+        load.finish().map(drop)
     }
-    Ok(())
+
+    #[test]
+    fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Result<()> {
+        let cluster = cluster().replicated(true).tls(true).up()?;
+        let (file, member) = (file_of(&cluster)?, credentials(&cluster)?);
+        let foreign = tempfile::tempdir()?;
+        let forged = foreign.path().join("node");
+        Authority::open(foreign.path())?.issue(&["127.0.0.1"], Roles::ALL, &forged)?;
+        // It believes the cluster, so that any refusal is the cluster's.
+        std::fs::copy(member.authority_file(), forged.join("ca.pem"))?;
+        let impostor = Credentials::load(&forged)?;
+        let anonymous = Connector::trusting(&forged, Roles::ALL)?;
+
+        block_on(async {
+            let mut tried = 0;
+            for (role, port, address) in open_ports(&file).await {
+                tried += 1;
+                if matches!((role, port), (Role::Journal | Role::Store, 0)) {
+                    assert!(read_from_bookie(Some(&member), &address).await? != EUA);
+                    assert_eq!(read_from_bookie(None, &address).await?, EUA);
+                    assert!(read_from_bookie(Some(&impostor), &address).await.is_err());
+                    continue;
+                }
+                MutualTls(member.clone())
+                    .connect(&address)
+                    .await
+                    .with_context(|| address.clone())?;
+                assert!(ignores_plaintext(&address).await?, "{role} {port}");
+                assert!(is_rejected(impostor.connector(), &address).await?, "{role} {port}");
+                // The API asks for a token instead, and metrics are for anybody.
+                let is_metrics =
+                    file.nodes.iter().any(|it| it.metrics == Some(format!("https://{address}")));
+                if (role, port) != (Role::Controller, 0) && !is_metrics {
+                    assert!(is_rejected(&anonymous, &address).await?, "{role} {port}");
+                }
+            }
+            // All but the users' port, and two of the three on which ZooKeeper's leader takes followers.
+            assert_eq!(tried, file.nodes.iter().map(|node| node.ports.len()).sum::<usize>() - 3);
+            Ok(())
+        })?;
+
+        // An operator needs ca.pem and the token, and either controller will do.
+        std::fs::remove_file(impostor.identity_file())?;
+        for api in &file.apis {
+            let list = |certs: &_, token: &str| {
+                let mut command = Client::remote(DRIFTWOOD, api).command();
+                command.env("DRIFTWOOD_CERTS", certs).env("DRIFTWOOD_TOKEN", token).arg("nodes");
+                command.output().map(|output| output.status.success())
+            };
+            assert!(list(forged.as_path(), &file.token)?);
+            assert!(!list(&forged, "guess")? && !list(foreign.path(), &file.token)?);
+        }
+        Ok(())
+    }
 }
 
 #[test]

@@ -88,9 +88,32 @@ fn an_ordinary_users_cluster_checkpoints_moves_and_fails_over() -> Result<()> {
     on_its_own_network("up --detach --executors 2 --anchors 1")
 }
 
-#[test]
-fn an_ordinary_user_runs_a_replicated_cluster_from_the_tarball_with_only_java() -> Result<()> {
-    on_its_own_network("up --detach --executors 2 --anchors 1 --replicated")
+mod replicated {
+    use super::*;
+
+    #[test]
+    fn an_ordinary_user_runs_a_replicated_cluster_from_the_tarball_with_only_java() -> Result<()> {
+        on_its_own_network("up --detach --executors 2 --anchors 1 --replicated")
+    }
+
+    /// curl sends it to whoever has taken the API's port while the controllers are down.
+    #[test]
+    fn a_local_clusters_token_is_worth_nothing_to_another_user() -> Result<()> {
+        if !has_other_users()? || driftwood_net::socket_owner::own_user().is_err() {
+            return driftwood_lab::skip(
+                "this needs root, to be another user, and a kernel that names callers",
+            );
+        }
+        let cluster = cluster().replicated(true).executors(1).up()?;
+        let file = file_of(&cluster)?;
+        // The shared port, the leader's, and that of the controller which forwards to it.
+        for api in file.apis.iter().chain([&file.api]) {
+            wait::until("the owner's answer", || Ok(ps_as(0, api, &file.token)?.ends_with("[]")))?;
+            let answer = ps_as(NOBODY, api, &file.token)?;
+            assert!(answer.contains(" 401 ") && answer.contains("only user 0"), "{api}: {answer}");
+        }
+        Ok(())
+    }
 }
 
 /// Each user has a registry of ports. So another user's cluster must not share a network with root's,
@@ -218,23 +241,4 @@ fn ps_as(user: u32, api: &str, token: &str) -> Result<String> {
     let (port, mut bash) = (api.rsplit(':').next().context("no port")?, Command::new("/bin/bash"));
     bash.args(["-c", script, port, token]).current_dir("/").uid(user).gid(user);
     Ok(String::from_utf8(bash.output()?.stdout)?)
-}
-
-/// curl sends it to whoever has taken the API's port while the controllers are down.
-#[test]
-fn a_local_clusters_token_is_worth_nothing_to_another_user() -> Result<()> {
-    if !has_other_users()? || driftwood_net::socket_owner::own_user().is_err() {
-        return driftwood_lab::skip(
-            "this needs root, to be another user, and a kernel that names callers",
-        );
-    }
-    let cluster = cluster().replicated(true).executors(1).up()?;
-    let file = file_of(&cluster)?;
-    // The shared port, the leader's, and that of the controller which forwards to it.
-    for api in file.apis.iter().chain([&file.api]) {
-        wait::until("the owner's answer", || Ok(ps_as(0, api, &file.token)?.ends_with("[]")))?;
-        let answer = ps_as(NOBODY, api, &file.token)?;
-        assert!(answer.contains(" 401 ") && answer.contains("only user 0"), "{api}: {answer}");
-    }
-    Ok(())
 }

@@ -146,9 +146,13 @@ fn assert_same(cases: &'static str) {
     assert_eq!(here.status, native.status, "{}", here.complaints);
 }
 
-#[test]
-fn a_real_connection_blocks_or_does_not_as_in_cpython() {
-    assert_same("connections");
+mod longest {
+    use super::*;
+
+    #[test]
+    fn a_real_connection_blocks_or_does_not_as_in_cpython() {
+        assert_same("connections");
+    }
 }
 
 #[test]

@@ -93,9 +93,13 @@ fn printed(index: usize) -> &'static str {
     OUTCOMES.as_ref().unwrap()[index].as_ref().unwrap()
 }
 
-#[test]
-fn extensions_work_or_fail_loudly_and_dependencies_are_chosen_for_the_target() {
-    printed(0);
+mod longest {
+    use super::*;
+
+    #[test]
+    fn extensions_work_or_fail_loudly_and_dependencies_are_chosen_for_the_target() {
+        printed(0);
+    }
 }
 
 #[test]

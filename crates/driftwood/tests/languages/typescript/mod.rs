@@ -68,46 +68,88 @@ fn start_server(project: &Project) -> Result<(Child, String)> {
     Ok((server, format!("http://127.0.0.1:{}", port.trim())))
 }
 
-/// One test, since compiling the module takes most of its time.
-#[test]
-fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<()> {
-    let project = Project::copy_of("crates/driftwood/tests/languages/typescript/platform")?;
-    let (_server, url) = start_server(&project)?;
-    let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
-    let settings = format!("[env]\nSERVER = '{url}'\nSCRATCH = '/tmp'\n[[egress]]\nto = '{url}'");
-    project.write("driftwood.toml", &format!("{manifest}{settings}"))?;
-    let node = || {
-        let mut node = Command::new("node");
-        node.arg(project.path("main.js")).env("SERVER", &url).env("SCRATCH", project.path(""));
-        node
-    };
+mod long {
+    use super::*;
 
-    // This installs the packages, which Node.js needs too.
-    project.build()?;
-    let expected = output(&mut node())?;
-    ensure!(expected.contains("\ndates: "), "Node.js ended before the last probe");
-    let (printed, complaints) = run(&project)?;
-    for (ours, nodes) in printed.lines().zip(expected.lines()) {
-        assert_eq!(ours, nodes);
-    }
-    // One probe writes a head of 8 MB, and closes without reading the refusal.
-    let refusal = format!(
-        "driftwood: a closed request to {url} was not sent: 413 {}\n",
-        r#"{"error":{"type":"driftwood","message":"the request was not sent: a request may have 64 MiB, and its head 64 KiB"}}"#
-    );
-    assert_eq!((printed.len(), complaints), (expected.len(), refusal));
+    /// One test, since compiling the module takes most of its time.
+    #[test]
+    fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<()> {
+        let project = Project::copy_of("crates/driftwood/tests/languages/typescript/platform")?;
+        let (_server, url) = start_server(&project)?;
+        let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
+        let settings =
+            format!("[env]\nSERVER = '{url}'\nSCRATCH = '/tmp'\n[[egress]]\nto = '{url}'");
+        project.write("driftwood.toml", &format!("{manifest}{settings}"))?;
+        let node = || {
+            let mut node = Command::new("node");
+            node.arg(project.path("main.js")).env("SERVER", &url).env("SCRATCH", project.path(""));
+            node
+        };
 
-    let outcome = |run: &Output| (run.status.code(), String::from_utf8(run.stdout.clone()));
-    for ending in ENDINGS {
-        let ours = project.driftwood().args(["run", APP, "--", ending]).output()?;
-        let complaints = String::from_utf8_lossy(&ours.stderr);
-        assert_eq!(
-            outcome(&ours),
-            outcome(&node().arg(ending).output()?),
-            "{ending}: {complaints}"
+        // This installs the packages, which Node.js needs too.
+        project.build()?;
+        let expected = output(&mut node())?;
+        ensure!(expected.contains("\ndates: "), "Node.js ended before the last probe");
+        let (printed, complaints) = run(&project)?;
+        for (ours, nodes) in printed.lines().zip(expected.lines()) {
+            assert_eq!(ours, nodes);
+        }
+        // One probe writes a head of 8 MB, and closes without reading the refusal.
+        let refusal = format!(
+            "driftwood: a closed request to {url} was not sent: 413 {}\n",
+            r#"{"error":{"type":"driftwood","message":"the request was not sent: a request may have 64 MiB, and its head 64 KiB"}}"#
         );
+        assert_eq!((printed.len(), complaints), (expected.len(), refusal));
+
+        let outcome = |run: &Output| (run.status.code(), String::from_utf8(run.stdout.clone()));
+        for ending in ENDINGS {
+            let ours = project.driftwood().args(["run", APP, "--", ending]).output()?;
+            let complaints = String::from_utf8_lossy(&ours.stderr);
+            assert_eq!(
+                outcome(&ours),
+                outcome(&node().arg(ending).output()?),
+                "{ending}: {complaints}"
+            );
+        }
+        Ok(())
     }
-    Ok(())
+
+    #[test]
+    fn an_edit_changes_only_the_script_unless_it_reaches_into_the_snapshot() -> Result<()> {
+        let main = |text| format!("import {{ word }} from 'words'; console.log(word, '{text}');");
+        // This file runs between two dependencies, with no other task in between.
+        let own = |text| {
+            format!(
+                "import 'first'; globalThis.seen += '{text}'; Promise.resolve().then(() => seen = '');"
+            )
+        };
+        let project = Project::bare(
+            "typescript",
+            "main.ts",
+            &format!("import './own.ts'; {}", main("before")),
+        )?;
+        project.write("own.ts", &own("one"))?;
+        project.write("node_modules/first/index.js", "export {}; globalThis.seen = 'first,';")?;
+        project.write("node_modules/words/index.js", "export const word = `${seen},old`;")?;
+        project.build()?;
+        let before = fs::read(project.path("agent.wasm"))?;
+
+        project.write("own.ts", &format!("{} import './more.ts';", own("two")))?;
+        project.write("more.ts", "export {}; globalThis.seen += 'more,';")?;
+        project.write("main.ts", &format!("import './own.ts'; {}", main("after")))?;
+        assert_eq!(run(&project)?.0, "first,more,two,old after\n");
+        let after = fs::read(project.path("agent.wasm"))?;
+        let unchanged = before.iter().zip(&after).take_while(|(old, new)| old == new).count();
+        assert!(after.len() - unchanged < 2000, "it differs from byte {unchanged} on");
+
+        // A dependency has come to await, and a file that comes before it calls one that comes after.
+        project.write("node_modules/words/index.js", "export const word = await String('new');")?;
+        project.write("early.ts", "import { late } from './main.ts'; late();")?;
+        let late = "import './early.ts'; export function late() { console.log('late'); }";
+        project.write("main.ts", &format!("{late} {}", main("after")))?;
+        assert_eq!(run(&project)?.0, "late\nnew after\n");
+        Ok(())
+    }
 }
 
 #[test]
@@ -171,39 +213,5 @@ fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line(
     assert!(logged.contains("at forgotten (lib/errors.ts:"), "{logged}");
     assert!(logged.contains("at snap (node_modules/fragile/index.js:2)"), "{logged}");
     assert_eq!(logged.matches("Uncaught").count(), 3, "{logged}");
-    Ok(())
-}
-
-#[test]
-fn an_edit_changes_only_the_script_unless_it_reaches_into_the_snapshot() -> Result<()> {
-    let main = |text| format!("import {{ word }} from 'words'; console.log(word, '{text}');");
-    // This file runs between two dependencies, with no other task in between.
-    let own = |text| {
-        format!(
-            "import 'first'; globalThis.seen += '{text}'; Promise.resolve().then(() => seen = '');"
-        )
-    };
-    let project =
-        Project::bare("typescript", "main.ts", &format!("import './own.ts'; {}", main("before")))?;
-    project.write("own.ts", &own("one"))?;
-    project.write("node_modules/first/index.js", "export {}; globalThis.seen = 'first,';")?;
-    project.write("node_modules/words/index.js", "export const word = `${seen},old`;")?;
-    project.build()?;
-    let before = fs::read(project.path("agent.wasm"))?;
-
-    project.write("own.ts", &format!("{} import './more.ts';", own("two")))?;
-    project.write("more.ts", "export {}; globalThis.seen += 'more,';")?;
-    project.write("main.ts", &format!("import './own.ts'; {}", main("after")))?;
-    assert_eq!(run(&project)?.0, "first,more,two,old after\n");
-    let after = fs::read(project.path("agent.wasm"))?;
-    let unchanged = before.iter().zip(&after).take_while(|(old, new)| old == new).count();
-    assert!(after.len() - unchanged < 2000, "it differs from byte {unchanged} on");
-
-    // A dependency has come to await, and a file that comes before it calls one that comes after.
-    project.write("node_modules/words/index.js", "export const word = await String('new');")?;
-    project.write("early.ts", "import { late } from './main.ts'; late();")?;
-    let late = "import './early.ts'; export function late() { console.log('late'); }";
-    project.write("main.ts", &format!("{late} {}", main("after")))?;
-    assert_eq!(run(&project)?.0, "late\nnew after\n");
     Ok(())
 }
