@@ -4,7 +4,7 @@ One entry for each decision: the problem, the options and their numbers, and wha
 is written when its decision is made, so its figures are of that day. Current ones are in
 [the benchmarks](../docs/benchmarks.md). A benchmark that an entry names, and that is no longer in `benchmarks/`, is in commit `b7b7bdf6`.
 
-† marks a decision that a later one has replaced, wholly or in part.
+† marks a decision that a later one has replaced, wholly or in part. [The table at the end](#replaced-decisions) says by which.
 
 [Bugs](bugs/README.md) have a folder of their own, and so do the [verdicts](verdicts) on the failures that older entries admit.
 [What deletes what](what-deletes-what.md) has every place that deletes data, with the evidence that it needs.
@@ -14,7 +14,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Saving a call stack](continuations.md), and [Wasm exceptions](exceptions.md)
 - [A stack that overflows at the same call everywhere](stack-depth.md)
 - [Interrupting a guest that spins](interruption.md)
-- [Where the boundary of record and replay lies](record-and-replay.md)
+- [Where the boundary of record and replay lies](record-and-replay.md)†
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
 - [One definition of a turn](turns.md), and [keeping and reading a history](history.md)
 - [No verdict by the clock](no-verdict-by-the-clock.md)
@@ -46,8 +46,6 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Attaching on demand](attach-on-demand.md), which overturns attaching to every anchor
 - [How a program ends](how-a-program-ends.md)
 - [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), [taking a model's answer up again](resuming-a-models-answer.md), and [when it is whole](when-an-answer-is-whole.md), with [a review](review-of-whole-answers.md)
-- [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
-- [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), and [taking a model's answer up again](resuming-a-models-answer.md)
 - [Effects](effects.md), [those that are written and closed](closed-requests.md), and [who may share a connection to a server](sharing-upstream-connections.md)
 - [Naming an SDK's calls](naming-calls.md), and [holding a program's effects](held-programs.md)
 - [TLS under a plain rule](tls-under-a-plain-rule.md), and [ALPN under a `tls://` rule](alpn-for-raw-tls.md)
@@ -64,11 +62,11 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Counting a program's memory](counting-memory.md)
 
 **The stores**
-- [Why BookKeeper](why-bookkeeper.md), [why ZooKeeper](why-zookeeper.md), and [which S3 server](choosing-an-s3-server.md)
+- [Why BookKeeper](why-bookkeeper.md), [why ZooKeeper](why-zookeeper.md), and [which S3 server](choosing-an-s3-server.md)†
 - [Metrics for servers that are not ours](watching-the-stores.md)
 - [What a green status means, and what a power cut needs](a-green-status.md)
 - [One format level for the cluster, and messages that do not grow with it](format-level.md)†, and [one version of each message](one-version-of-each-message.md)
-- [From format level 1 to level 2](from-level-1-to-level-2.md)
+- [From format level 1 to level 2](from-level-1-to-level-2.md)†
 - [Custody of the store](custody-of-the-store.md), and [no verdict of loss](no-verdict-of-loss.md)
 - [A log is a chain of short ledgers](log-chains.md)
 - Old and empty disks: [under a bookie](old-and-empty-journal-disks.md), and [under a metadata node](old-and-empty-metadata-disks.md)
@@ -93,12 +91,12 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Fencing](fencing.md)
 - [Failure detection](failure-detection.md), and [noticing a kill](noticing-a-kill.md)
 - [New owners read the dead log themselves](no-splitter.md)†
-- [Restoring lazily or eagerly](lazy-or-eager-restore.md), and [an interpreter's initial memory](lazy-initial-memory.md)
+- [Restoring lazily or eagerly](lazy-or-eager-restore.md)†, and [an interpreter's initial memory](lazy-initial-memory.md)
 - [Restore storms](restore-storms.md)†
 - [Drafts: keeping a standby within a second](drafts.md)†
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
 - [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bugs/the-store-collapsed-under-eight-moves.md)
-- [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md), [the newest parts first](newest-parts-first.md), [zones](standbys-and-zones.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
+- [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md)†, [the newest parts first](newest-parts-first.md), [zones](standbys-and-zones.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
 - [Real agents in the lab](real-agents-in-the-lab.md)
 - [The full load](the-full-load.md), with the table of where its time goes, and [a cheaper lab](a-cheaper-lab.md) for it
 - [Losing a full rack](losing-a-full-rack.md), [three misses of failover](three-misses-of-failover.md), and [a zone full of sleepers](a-zone-full-of-sleepers.md)
@@ -108,19 +106,16 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
 - [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)†
 - [One measure of pressure](one-measure-of-pressure.md), [admitting turns](admitting-turns.md), and [placing by load](placing-by-load.md)
-- [One measure of pressure](one-measure-of-pressure.md), and [placing by load](placing-by-load.md)
 - [A queue for guests](a-queue-for-guests.md), which keeps the tail short under overload
 - [Quotas of turns](quotas-of-turns.md), and [the overload benchmark](overload-benchmark.md)
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
 - [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)†
-- [Upgrading a program](upgrading-programs.md), [keeping its files](files-across-upgrades.md), [carrying its variables](carrying-variables.md), and [forking one](forking-programs.md)†
-- [Upgrading a program](upgrading-programs.md), [keeping its files](files-across-upgrades.md), and [forking one](forking-programs.md)†
+- [Upgrading a program](upgrading-programs.md)†, [keeping its files](files-across-upgrades.md), [carrying its variables](carrying-variables.md), and [forking one](forking-programs.md)†
 - [Rollouts in the controller](rollouts.md), [canaries](canaries.md) and [rollbacks](rollbacks.md)
 - [The leader in parts, and one placer](controller-parts-and-one-placer.md)
 
 **Cost and scale**
-- [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)†
-- [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)
+- [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md)†, [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)†
 - [A tick that follows the load](a-tick-that-follows-the-load.md), [the tail of an event](the-tail-of-an-event.md), and [thin links](thin-links.md)
 - [The event's path against b7b7bdf6](the-event-path-against-b7b7bdf6.md), and [machine code in huge pages](code-in-huge-pages.md)
 - What lost: [packing workers on a core](packing-workers-on-a-core.md), [pacing checkpoints by the journal](pacing-by-the-journal.md), [many programs on one thread](many-programs-on-one-thread.md), and [appending drafts without merging](appending-drafts-without-merging.md)
@@ -147,7 +142,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The promise check at format level 2](promise-check-at-level-2.md), [with holders](promise-check-with-holders.md), [with workspaces](promise-check-with-workspaces.md), and [of 0.3.0](promise-check-of-0.3.0.md), with [that release's changes](changes-in-0.3.0.md)
 - Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
 - Later ones: [the seal and slow executors](review-of-the-seal-and-slow-executors.md), [the event's path](review-of-the-event-path.md), [the front door](review-of-the-front-door.md), [the workspace](review-of-the-workspace.md) and [spot machines](review-of-spot-machines.md)
-- [The promise check for 0.4.0](promise-check-for-0.4.0.md), and [a soak of two hours](a-soak-of-two-hours.md)
+- [The promise check for 0.4.0](promise-check-for-0.4.0.md), [that for 0.4.1](promise-check-for-0.4.1.md), and [a soak of two hours](a-soak-of-two-hours.md)
 - [Tests that failed now and then](tests-that-failed-now-and-then.md), and [an even load for CI](an-even-load-for-ci.md)
 - [Commands are carried out once](commands-are-carried-out-once.md)
 - [Files as on Linux](files-as-on-linux.md)
@@ -160,3 +155,33 @@ is written when its decision is made, so its figures are of that day. Current on
 - [A review of going back, and of the failover's record](review-of-going-back.md)
 - [A review of releases](review-of-releases.md)
 - [Every bug found](bugs/README.md)
+
+## Replaced decisions
+
+| Entry | What no longer holds | Replaced by |
+|---|---|---|
+| [A tick's answers, from shared memory and into one entry](answers-in-shared-memory.md) | All of it | [A tick that follows the load](a-tick-that-follows-the-load.md#the-other-steps-each-by-itself) |
+| [Auditing the store](auditing-the-store.md) | Repairs, and when a copy may go | [Repair by a new checkpoint](repair-by-a-new-checkpoint.md) |
+| [When to checkpoint](checkpoint-cadence.md) | The intervals | [Holders](holders.md) |
+| [Choosing an S3 server](choosing-an-s3-server.md) | All but its use in tests | [A replicated store](a-replicated-checkpoint-store.md) |
+| [Drafts: keeping a standby within a second](drafts.md) | What a standby keeps, and the pace | [Holders](holders.md), [rarer drafts](rarer-drafts.md) |
+| [Encrypting what is stored](encrypting-what-is-stored.md) | Whole objects, and plain caches | [Ranges](layer-format-2.md), [encrypted files](encrypting-executors-files.md) |
+| [Forking a program](forking-programs.md) | Effects that go at once | [Held programs](held-programs.md) |
+| [One format level for the cluster, and messages that do not grow with it](format-level.md) | Nodes of two levels side by side | [One version of each message](one-version-of-each-message.md) |
+| [From format level 1 to level 2](from-level-1-to-level-2.md) | The step between levels | [One version of each message](one-version-of-each-message.md) |
+| [What broke at 40,000 programs](forty-thousand-programs.md) | The design that it measured | [Warm followers](warm-followers.md), [attaching on demand](attach-on-demand.md), [long sleepers](long-sleepers.md) |
+| [Letting events gather](gathering-events.md) | A fixed wait | [Gathering only in company](gathering-only-in-company.md), [a tick that follows the load](a-tick-that-follows-the-load.md) |
+| [Restoring lazily or eagerly](lazy-or-eager-restore.md) | Loading in the background | [Cold pages](cold-pages.md) |
+| [Less state: lines for those that gain, and what was left alone](less-state.md) | Changed lines | [Changed words](changed-words.md) |
+| [A guest that makes no host call for hours](long-computations.md) | Saving only at host calls | [Ticks](bugs/failover-repeats-a-long-computation.md) |
+| [New owners read the dead log themselves](no-splitter.md) | Reading all of the dead log | [Forwarding chunks](forwarding-chunks.md) |
+| [Proof before a drop](proof-before-a-drop.md) | A list for each place | [One list of what to keep](one-list-of-what-to-keep.md) |
+| [Where the boundary of record and replay lies](record-and-replay.md) | A time limit for replay | [No verdict by the clock](no-verdict-by-the-clock.md) |
+| [Rescuing by turns](rescuing-by-turns.md) | All of it | [Going back](going-back.md) |
+| [Getting standbys back after a loss](reseeding.md) | Two urgencies of seeding | [The newest parts first](newest-parts-first.md) |
+| [Restore storms: the store, or a standby's disk](restore-storms.md) | Standbys that read the store | [Holders](holders.md) |
+| [Moving programs off an executor that is short of memory or CPU](shedding-load.md) | Shedding in rounds | [Placing by load](placing-by-load.md) |
+| [Why store nodes' disks grow in a soak](store-disks-in-a-soak.md) | Keeping every module | [Deleting modules](deleting-modules.md) |
+| [The stream between a program and an anchor](stream-protocol.md) | Attaching to every anchor | [Attaching on demand](attach-on-demand.md) |
+| [Twelve executors: the worst stall is a standby that has fallen behind](twelve-executors.md) | The design that it measured | [Holders](holders.md), [on as many machines](holders-on-twelve-executors.md) |
+| [Upgrading a program](upgrading-programs.md) | The need for handlers, and the command's own loop over an app | [Carrying variables](carrying-variables.md), [rollouts](rollouts.md) |
