@@ -1,5 +1,5 @@
 .PHONY: alerts browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
-.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue releases s3 soak sqlite-faults test test-build test-deps
+.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue reference releases s3 soak sqlite-faults test test-build test-deps
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -184,6 +184,10 @@ nextest: .deps/nextest/$(NEXTEST_VERSION)
 fixtures:
 	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption \
 		--test image --test runtime -- fixture at_level_4
+
+# Rewrites the lists of commands, flags, manifest keys and metrics in docs/reference from the code's comments.
+reference:
+	DRIFTWOOD_WRITE_REFERENCE=1 cargo test --locked --package driftwood --lib reference::
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:

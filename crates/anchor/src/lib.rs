@@ -47,6 +47,7 @@ pub use egress::LOCAL_PORTS_DEFAULT;
 pub use handover::{Arrivals, Departures, Frozen, Handover};
 pub use ingress::{Proxies, PublicUrl};
 pub use linger::LINGER_DEFAULT;
+pub use metrics::counted_metrics;
 pub use monitor::{AnchorStatus, Monitor};
 pub use node::{Anchor, Config, Error, Listeners, Membership, Options};
 pub use outside::OutsideTcp;

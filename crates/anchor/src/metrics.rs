@@ -10,24 +10,32 @@ const SECONDS: [f64; 17] =
     [0.001, 0.003, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1., 2., 5., 10., 30., 60.];
 
 pub static STALLS: LazyLock<HistogramVec> = LazyLock::new(|| {
-    histogram("stall_seconds", "Users' waits for a program that was woken, moved, frozen or lost.")
+    histogram("stall_seconds", "A histogram of users' waits for a wake, a move or a failover.")
 });
 pub static ADDED_DELAY: LazyLock<HistogramVec> = LazyLock::new(|| {
-    histogram("added_delay_seconds", "From an input's arrival until its output may leave. Sampled.")
+    histogram(
+        "added_delay_seconds",
+        "A histogram of the time from an input until its output may leave, for one input in 23.",
+    )
 });
 pub static RESETS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     counter("resets", "Users' connections that were broken off or turned away.", &["app"])
 });
 pub static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
-    counter("refused_requests", "Requests that got no turn in time, and were refused.", &["app"])
+    counter("refused_requests", "Requests that got a 503 for lack of room for a turn.", &["app"])
 });
 pub static EFFECTS: LazyLock<IntCounterVec> =
     LazyLock::new(|| counter("effects", "Effects begun.", &["app"]));
 pub static REPEATS: LazyLock<IntCounterVec> =
     LazyLock::new(|| counter("effect_repeats", "Further attempts at effects.", &["app"]));
 pub static FAILED_EFFECTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
-    counter("failed_effects", "Effects that got no answer from their server.", &["app", "outcome"])
+    counter("failed_effects", "Effects that ended as `not-sent` or `unknown`.", &["app", "outcome"])
 });
+
+/// All that an anchor counts, for the manual.
+pub fn counted_metrics() -> Vec<&'static dyn Collector> {
+    vec![&*STALLS, &*ADDED_DELAY, &*RESETS, &*REFUSALS, &*EFFECTS, &*REPEATS, &*FAILED_EFFECTS]
+}
 
 fn histogram(name: &str, help: &str) -> HistogramVec {
     register_histogram_vec!(format!("driftwood_anchor_{name}"), help, &["app"], SECONDS.into())

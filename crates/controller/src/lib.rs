@@ -42,6 +42,7 @@ pub use leader_term::Failure;
 pub use leader_term::announce;
 pub use manifest::{Manifest, check_args, check_env, check_name, check_program_name};
 pub use metadata_writer::cluster_format;
+pub use metrics::counted_metrics;
 pub use older_cluster::wait_until_raised;
 pub use records::{App, Unreadable};
 pub use store_pace::StorePace;

@@ -2,33 +2,24 @@
 
 use std::sync::LazyLock;
 
-use prometheus::{Gauge, Histogram, IntCounter, IntCounterVec};
-use prometheus::{register_gauge, register_histogram};
-use prometheus::{register_int_counter, register_int_counter_vec};
+use prometheus::core::Collector;
+use prometheus::{IntCounter, IntCounterVec, register_int_counter, register_int_counter_vec};
 
 const ONCE: &str = "each is registered once";
 
 pub static EVICTIONS: LazyLock<IntCounter> = LazyLock::new(|| {
-    register_int_counter!("driftwood_evictions_total", "Executors that were lost.").expect(ONCE)
+    register_int_counter!("driftwood_evictions_total", "Executors that were lost while it led.")
+        .expect(ONCE)
 });
 pub static FAILOVERS: LazyLock<IntCounterVec> =
     LazyLock::new(|| by_app("driftwood_failovers_total", "Programs that lost their executor."));
 pub static FAILURES: LazyLock<IntCounterVec> =
     LazyLock::new(|| by_app("driftwood_failures_total", "Programs that failed or diverged."));
 
-pub static TICK_GAPS: LazyLock<Histogram> = LazyLock::new(|| {
-    let (name, help) = ("driftwood_leader_tick_seconds", "The time between the leader's ticks.");
-    let seconds = vec![0.055, 0.06, 0.075, 0.1, 0.15, 0.25, 0.5, 1., 2.5];
-    register_histogram!(name, help, seconds).expect(ONCE)
-});
-pub static LISTS_WAITING: LazyLock<Gauge> = LazyLock::new(|| {
-    let help = "Nodes' lists that the leader has not read yet.";
-    register_gauge!("driftwood_leader_lists_waiting", help).expect(ONCE)
-});
-pub static LISTS_WAIT: LazyLock<Gauge> = LazyLock::new(|| {
-    let help = "How long the list that the leader reads next has waited.";
-    register_gauge!("driftwood_leader_lists_wait_seconds", help).expect(ONCE)
-});
+/// All that a controller counts, for the manual.
+pub fn counted_metrics() -> Vec<&'static dyn Collector> {
+    vec![&*EVICTIONS, &*FAILOVERS, &*FAILURES]
+}
 
 fn by_app(name: &str, help: &str) -> IntCounterVec {
     register_int_counter_vec!(name, help, &["app"]).expect(ONCE)

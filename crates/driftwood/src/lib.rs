@@ -17,6 +17,8 @@ pub mod node;
 pub mod ports;
 pub mod probe;
 pub mod project;
+#[cfg(test)]
+mod reference;
 mod replacement;
 pub mod report;
 pub mod security;

@@ -147,22 +147,26 @@ pub enum JournalMode {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EgressRule {
-    /// The address, and what is spoken there.
+    /// The address. Required. `http://` and `https://` make each request an effect. `tcp://` and
+    /// `tls://` carry raw bytes, and need a port. The program speaks plaintext, and the anchor adds TLS.
     pub to: Target,
-    /// Whether an effect may be sent more than once.
+    /// With `"idempotent"`, an effect whose fate is unknown is sent again under the same key. With
+    /// `"never"`, the program gets a 424. The default is `"never"` for a `POST` of MCP, and
+    /// `"idempotent"` for all else.
     #[serde(default)]
     pub retry: Retry,
     /// Headers that the anchor adds. Values may name secrets, as `${secret.NAME}`.
     #[serde(default)]
     pub headers: BTreeMap<String, String>,
-    /// The only requests that may be made, as [patterns](crate::egress::RequestPattern). With none,
-    /// any may be.
+    /// The only requests that may be made, such as `["POST /v1/responses", "GET /repos/*/issues/**"]`.
+    /// By default any may be.
     #[serde(default)]
     pub allow: Vec<String>,
-    /// Whether private addresses are refused, as they always are for a wildcard.
+    /// With `true`, private addresses are refused, as they always are for a wildcard.
     #[serde(default)]
     pub public_only: bool,
-    /// How an answer that breaks off is taken up again.
+    /// How an answer that breaks off is taken up again: `"openai-responses"`, `"gemini-interactions"`
+    /// or `"last-event-id"`. By default it is not.
     #[serde(default)]
     pub resume: Option<Resume>,
 }

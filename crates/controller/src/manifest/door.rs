@@ -17,16 +17,17 @@ const RESUME_MS_MAX: u64 = 3_600_000;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Ingress {
-    /// How long the connection of a user who can resume waits for that user.
+    /// How long a connection waits for a user who can resume, up to `"1h"`. The default is `"2m"`.
     #[serde(rename = "resume", deserialize_with = "resume")]
     pub resume_ms: u64,
-    /// Whether a request starts the program that it names.
+    /// With `"on-first-request"`, a request for `/apps/APP/NAME/` starts that program. The default is
+    /// `"never"`.
     pub create: Create,
-    /// How many programs the JWTs of one subject may create in a minute.
+    /// How many programs the JWTs of one subject may create in a minute. The default is 60.
     pub creates_per_minute: u32,
     /// Which JWTs open its programs.
     pub auth: Option<JwtAuth>,
-    /// Whether its programs may make tickets for themselves.
+    /// With `true`, its programs may make tickets for themselves.
     pub tickets: bool,
 }
 
@@ -42,7 +43,7 @@ pub enum Create {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Lifetime {
-    /// How long a program is kept that has no peer, timer or alarm.
+    /// How long a program is kept that has no connection, timer or alarm, such as `"30d"`.
     #[serde(rename = "idle", deserialize_with = "lifetime")]
     pub idle_ms: Option<u64>,
     /// How long one is kept that has exited with code 0, or was stopped.

@@ -13,7 +13,9 @@ const SIZE_BYTES_MIN: u64 = 1 << 20;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Table {
+    /// How long turns are kept, such as `"7d"`. Required.
     keep: String,
+    /// The most that one program's history may take, from `"1MiB"` up. The default is `"1GiB"`.
     size: Option<ByteSize>,
 }
 

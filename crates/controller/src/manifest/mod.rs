@@ -27,47 +27,56 @@ const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=4 << 30;
 const MAX_DELAY_MS_DEFAULT: u64 = 15;
 const MAX_DELAY_MS_MAX: u64 = 1000;
 
-/// An app's description.
+/// An app's description. `make reference` puts the comments of its keys in `docs/reference/manifest.md`.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
-    /// The app's name.
+    /// The app's name. Required.
     pub name: String,
-    /// Its WebAssembly, relative to the manifest.
+    /// A WASI 0.1 module or a WASI 0.2 component, relative to the manifest. Required.
     pub module: PathBuf,
-    /// A directory that its programs may read, relative to the manifest.
+    /// A directory, relative to the manifest, that programs see read-only as `/`. It must not hold a
+    /// local cluster's files, or a link that leaves the project.
     pub files: Option<PathBuf>,
-    /// Its arguments.
+    /// Programs' arguments.
     #[serde(default)]
     pub args: Vec<String>,
-    /// The most that a program's linear memory may grow to.
+    /// The most that a program's linear memory may grow to, from `"64KiB"` to `"4GiB"`, or to `"2GiB"`
+    /// for TypeScript. The default is `"1GiB"`.
     #[serde(rename = "memory", default = "default_memory", deserialize_with = "memory")]
     pub memory_bytes: u64,
-    /// The `[workspace]` table.
+    /// How much its programs may keep in files.
     #[serde(rename = "workspace", default, deserialize_with = "workspace::limits")]
     pub file_limits: FileLimits,
-    /// Whether inputs wait for the journal.
+    /// With `"pipelined"`, the default, only output waits for the journal. With `"strict"`, each input
+    /// does too, before the program sees it.
     #[serde(default)]
     pub journal: JournalMode,
-    /// How long the events of an answer that is under way may be delayed, so that they gather.
+    /// The longest that a streamed answer's events may wait to be handled together, which saves CPU
+    /// on a busy executor. The default is `"15ms"`, and the most is `"1s"`. A user's message and the
+    /// beginning of an answer never wait.
     #[serde(rename = "max_delay", default = "default_max_delay", deserialize_with = "max_delay")]
     pub max_delay_ms: u64,
-    /// Its environment.
+    /// Programs' variables. They are in checkpoints, so keys belong in secrets, and `${secret.NAME}`
+    /// is refused here and in `args`.
     #[serde(default)]
     pub env: BTreeMap<String, String>,
-    /// Where it may connect to.
+    /// What programs may reach. All else is refused. A host and port has one rule, or else `https://`
+    /// for its requests and `tls://` for its WebSockets (likewise `http://` and `tcp://`).
     #[serde(default)]
     pub egress: Vec<EgressRule>,
-    /// How users reach it.
+    /// How users reach its programs. A deployment changes all but `resume` for running programs too.
     #[serde(default)]
     pub ingress: Ingress,
-    /// When its programs are removed.
+    /// When its programs are removed. By default they never are. A deployment changes this for
+    /// running programs too.
     #[serde(default)]
     pub lifetime: Lifetime,
-    /// How much of its programs' pasts is kept.
+    /// How much of its programs' pasts is kept for `trace`, `fork` and `rewind`.
     #[serde(default, deserialize_with = "history::retention")]
     pub history: Option<driftwood_protocol::past::Retention>,
-    /// What its programs carry from the code that they had, if that has no handlers.
+    /// What running programs take to this code, if they have no state handlers. Its names may have
+    /// 8 KiB in all.
     #[serde(default, deserialize_with = "upgrade::plan")]
     pub upgrade: Option<driftwood_protocol::plan::Plan>,
 }

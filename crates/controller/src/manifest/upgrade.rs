@@ -10,8 +10,11 @@ const NAMES_BYTES_MAX: usize = 8 << 10;
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Table {
+    /// The top-level variables to carry, with `NEW=OLD` for a rename.
     keep: Vec<String>,
+    /// The variables that this code makes for itself.
     drop: Vec<String>,
+    /// The functions that may be abandoned while they wait.
     restart: Vec<String>,
 }
 

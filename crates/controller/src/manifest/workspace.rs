@@ -8,7 +8,9 @@ use serde::{Deserialize, Deserializer};
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Table {
+    /// The most that `/workspace` may hold, up to `"4GiB"`. By default there is no workspace.
     size: Option<ByteSize>,
+    /// The most that `/tmp` may hold, up to `"256MiB"`. The default is `"32MiB"`.
     tmp: Option<ByteSize>,
 }
 

@@ -6,7 +6,7 @@ use anstream::println;
 
 use crate::project::{self, Language};
 
-/// Write a small working agent, to start a harness from
+/// Write a small working agent
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Its language

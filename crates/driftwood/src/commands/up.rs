@@ -20,7 +20,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(50);
 /// Start a cluster on this machine, or start the stopped nodes of one
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Return once the cluster serves, and leave it running
+    /// Return once the cluster serves, and leave it running. Otherwise it runs until Ctrl-C
     #[arg(long, short)]
     detach: bool,
     /// Keep data in BookKeeper and ZooKeeper, and run two controllers
@@ -46,10 +46,11 @@ pub struct Args {
     /// How many anchors [default: 2]
     #[arg(long, value_name = "N", value_parser = count())]
     anchors: Option<usize>,
-    /// Start one stopped node again
+    /// With --detach: start one stopped node again, even if its directory was deleted
     #[arg(long, value_name = "NODE", requires = "detach")]
     only: Option<String>,
-    /// Replace a running anchor's process by this binary, and keep all its connections
+    /// With --detach: replace a running anchor's process by this binary, and keep its connections and its
+    /// `DRIFTWOOD_*` variables
     #[arg(long, value_name = "NODE", requires = "detach", conflicts_with = "only")]
     replace: Option<String>,
 }

@@ -2,6 +2,7 @@
 //! for its heartbeat anyway. Those by app are counted as things happen. For the stores' servers, a
 //! separate [`exporter`] process serves both.
 
+pub(crate) mod catalog;
 pub mod exporter;
 mod page;
 mod roles;
@@ -84,9 +85,8 @@ pub async fn answer<S: Monitored>(listener: Box<dyn Listener>, node: S) -> Infal
 
 async fn metrics<S: Monitored>(State(node): State<Arc<S>>) -> impl IntoResponse {
     let mut page = Page::default();
-    page.flag("healthy", "Whether /healthz answers 200.", node.problem().await.is_none());
-    let version = [([("version", env!("CARGO_PKG_VERSION"))], 1)];
-    page.gauges("build_info", "The version of this node.", version);
+    page.flag(catalog::HEALTHY, node.problem().await.is_none());
+    page.set_each(catalog::BUILD_INFO, [([env!("CARGO_PKG_VERSION")], 1)]);
     page.describe_process(node.pid());
     node.measure(&mut page).await;
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.into_text())

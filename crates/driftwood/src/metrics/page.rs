@@ -8,45 +8,42 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{Counter, Gauge, GaugeVec, Opts, TextEncoder};
 
+use super::catalog::{self, Metric};
+
 /// `/proc` counts time in hundredths of a second, whatever the kernel's own tick is.
 const TICKS_PER_SECOND: f64 = 100.0;
 const WELL_FORMED: &str = "our metrics' names are well formed";
 
-/// One answer to `/metrics`. Names are given without their `driftwood_`.
+/// One answer to `/metrics`.
 #[derive(Clone, Debug, Default)]
 pub struct Page(Vec<MetricFamily>);
 
 impl Page {
-    /// A figure that only rises, until the node starts again.
-    pub fn counter(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
-        let counter = Counter::new(format!("driftwood_{name}_total"), help);
-        self.add(counter, |it| it.inc_by(value.as_()));
+    pub(super) fn set(&mut self, Metric { name, help, .. }: Metric, value: impl AsPrimitive<f64>) {
+        if name.ends_with("_total") {
+            self.add(Counter::new(name, help), |it| it.inc_by(value.as_()));
+        } else {
+            self.add(Gauge::new(name, help), |it| it.set(value.as_()));
+        }
     }
 
-    /// A figure that rises and falls.
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
-        self.add(Gauge::new(format!("driftwood_{name}"), help), |it| it.set(value.as_()));
-    }
-
-    /// A gauge that is 1 or 0.
-    pub fn flag(&mut self, name: &str, help: &str, value: bool) {
-        self.gauge(name, help, u8::from(value));
+    pub(super) fn flag(&mut self, metric: Metric, value: bool) {
+        self.set(metric, u8::from(value));
     }
 
     /// A gauge for each set of labels.
-    pub fn gauges<const N: usize>(
+    pub(super) fn set_each<const N: usize>(
         &mut self,
-        name: &str,
-        help: &str,
-        samples: impl IntoIterator<Item = ([(&'static str, impl Display); N], impl AsPrimitive<f64>)>,
+        Metric { name, labels, help }: Metric<N>,
+        samples: impl IntoIterator<Item = ([impl Display; N], impl AsPrimitive<f64>)>,
     ) {
         let mut samples = samples.into_iter().peekable();
-        let Some(keys) = samples.peek().map(|(labels, _)| labels.each_ref().map(|it| it.0)) else {
+        if samples.peek().is_none() {
             return;
-        };
-        self.add(GaugeVec::new(Opts::new(format!("driftwood_{name}"), help), &keys), |all| {
+        }
+        self.add(GaugeVec::new(Opts::new(name, help), &labels), |all| {
             for (labels, value) in samples {
-                all.with_label_values(&labels.map(|(_, text)| text.to_string())).set(value.as_());
+                all.with_label_values(&labels.map(|text| text.to_string())).set(value.as_());
             }
         });
     }
@@ -59,10 +56,8 @@ impl Page {
             stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse::<f64>().ok()
         };
         if let (Some(user), Some(kernel), Some(pages)) = (field(14), field(15), field(24)) {
-            let cpu = Counter::new("process_cpu_seconds_total", "CPU time, user and kernel.");
-            self.add(cpu, |it| it.inc_by((user + kernel) / TICKS_PER_SECOND));
-            let resident = Gauge::new("process_resident_memory_bytes", "Resident memory.");
-            self.add(resident, |it| it.set(pages * rustix::param::page_size() as f64));
+            self.set(catalog::CPU, (user + kernel) / TICKS_PER_SECOND);
+            self.set(catalog::RESIDENT_MEMORY, pages * rustix::param::page_size() as f64);
         }
     }
 
@@ -87,8 +82,8 @@ mod tests {
     #[test]
     fn a_label_cannot_break_out_of_its_quotes() {
         let mut page = Page::default();
-        page.gauges("nodes", "Nodes.", [([("name", "a\"} 9\nb\\"), ("rack", "r")], 1)]);
-        let sample = r#"driftwood_nodes{name="a\"} 9\nb\\",rack="r"} 1"#;
+        page.set_each(catalog::NODES, [(["a\"} 9\nb\\", "up"], 1)]);
+        let sample = r#"driftwood_nodes{role="a\"} 9\nb\\",state="up"} 1"#;
         assert_eq!(page.into_text().lines().last(), Some(sample));
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::catalog::{self, Metric};
 use super::{Monitored, Page};
 use crate::node::metadata;
 use crate::security::Security;
@@ -18,13 +19,13 @@ const FRESH_FOR: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(1);
 const NO_ANSWER: &str = "its server does not answer";
 
-/// The figures in ZooKeeper's `mntr` that are worth watching: its name, ours, and what they mean.
-const ZOOKEEPER_GAUGES: [(&str, &str, &str); 5] = [
-    ("zk_znode_count", "metadata_znodes", "Nodes in ZooKeeper's tree."),
-    ("zk_approximate_data_size", "metadata_data_bytes", "The size of ZooKeeper's tree."),
-    ("zk_num_alive_connections", "metadata_connections", "Clients connected."),
-    ("zk_outstanding_requests", "metadata_outstanding_requests", "Requests that wait."),
-    ("zk_avg_fsynctime", "metadata_mean_fsync_milliseconds", "Since the server started."),
+/// The figures in ZooKeeper's `mntr` that are worth watching.
+const ZOOKEEPER_GAUGES: [(&str, Metric); 5] = [
+    ("zk_znode_count", catalog::ZNODES),
+    ("zk_approximate_data_size", catalog::METADATA_BYTES),
+    ("zk_num_alive_connections", catalog::METADATA_CONNECTIONS),
+    ("zk_outstanding_requests", catalog::METADATA_REQUESTS),
+    ("zk_avg_fsynctime", catalog::METADATA_FSYNC),
 ];
 
 /// A store's server, and the `host:port` that its certificate names.
@@ -104,22 +105,22 @@ impl StoreProbe {
         let (mut page, began) = (Page::default(), Instant::now());
         let problem = match &self.server {
             Server::Journal { address, .. } => {
-                self.check_bookie("journal_writable", address, &mut page).await
+                self.check_bookie(catalog::JOURNAL_WRITABLE, address, &mut page).await
             }
             Server::Metadata { address } => self.check_zookeeper(address, &mut page).await,
             Server::Store { address, .. } => {
                 self.measure_backlog(address, &mut page).await;
-                self.check_bookie("store_writable", address, &mut page).await
+                self.check_bookie(catalog::STORE_WRITABLE, address, &mut page).await
             }
         };
         let took = began.elapsed().as_secs_f64();
-        page.gauge("probe_seconds", "How long the server took to answer a probe.", took);
+        page.set(catalog::PROBE, took);
 
         let Ok(space) = disk_space::measure(&self.dir) else {
             return ProbeResult { problem, page };
         };
-        page.gauge("disk_bytes", "The size of the file system that holds --dir.", space.bytes);
-        page.gauge("disk_free_bytes", "What is left of that.", space.free_bytes);
+        page.set(catalog::DISK, space.bytes);
+        page.set(catalog::DISK_FREE, space.free_bytes);
         ProbeResult {
             problem: disk_space::is_full(space).then_some("its disk is full").or(problem),
             page,
@@ -128,7 +129,7 @@ impl StoreProbe {
 
     async fn check_bookie(
         &self,
-        flag: &str,
+        flag: Metric,
         address: &str,
         page: &mut Page,
     ) -> Option<&'static str> {
@@ -136,7 +137,7 @@ impl StoreProbe {
         let (answers, state) = tokio::join!(answers, self.state(address));
         if let Some(state) = state {
             let is_writable = state == BookieState::Writable;
-            page.flag(flag, "Whether it is listed as taking entries.", is_writable);
+            page.flag(flag, is_writable);
         }
         match state {
             _ if answers != Ok(true) => Some(NO_ANSWER),
@@ -153,7 +154,7 @@ impl StoreProbe {
         let backlogs = timeout(TIMEOUT, catalog.backlogs()).await.into_iter().flatten().flatten();
         for (_, backlog) in backlogs.filter(|(bookie, _)| bookie.address == address) {
             if let Backlog::Copies(copies) = backlog {
-                page.gauge("store_copies_in_doubt", "Left for it to check or to make.", copies);
+                page.set(catalog::COPIES_IN_DOUBT, copies);
             }
         }
     }
@@ -168,7 +169,7 @@ impl StoreProbe {
         let Some(mode) = metadata::mode(&*network, address).await else {
             return Some("it is in an election, or its server does not answer");
         };
-        page.gauges("metadata_mode", "Leader, follower or waiting.", [([("mode", &mode)], 1)]);
+        page.set_each(catalog::METADATA_MODE, [([&mode], 1)]);
         if mode == "waiting" {
             return Some(
                 "its disk is damaged or may be old, so it waits for both other metadata nodes",
@@ -176,10 +177,10 @@ impl StoreProbe {
         }
         // The leader takes no clients, and so gives no figures.
         let report = probe::ask(&*network, address, "mntr").await.unwrap_or_default();
-        for (theirs, ours, help) in ZOOKEEPER_GAUGES {
+        for (theirs, ours) in ZOOKEEPER_GAUGES {
             let value = |line: &str| line.strip_prefix(theirs)?.trim().parse::<f64>().ok();
             if let Some(value) = report.lines().find_map(value) {
-                page.gauge(ours, help, value);
+                page.set(ours, value);
             }
         }
         None

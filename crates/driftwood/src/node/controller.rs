@@ -75,11 +75,11 @@ pub struct Args {
     // It lets machines join with no operator, but puts a key that can admit anybody on the controllers. It is
     // for clusters that scale by themselves. See `journal/spot-machines.md`.
     authority: Option<PathBuf>,
-    /// How long an executor may be silent before its programs are failed over
+    /// How long an executor may be silent before its programs are failed over. At least 200
     #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = millis(EVICT_AFTER))]
     #[arg(value_parser = clap::value_parser!(u64).range(millis(EVICT_AFTER_MIN)..))]
     evict_after_ms: u64,
-    /// Never move a program just to even out the load, or to save cost
+    /// Never move a program just to even out the load, to save cost, or for want of CPU
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]
     // It spares users those moves' short stalls, but a new executor fills only slowly. It is for those who
     // place programs by hand. See `journal/controller-parts-and-one-placer.md`.

@@ -36,7 +36,7 @@ pub use self::journal_limit::Commits;
 use self::line::{Line, Ticket};
 use self::room::{Appetite, Place, Room};
 pub use self::room::{Conditions, QUIET_AFTER, WINDOW};
-pub use self::shared::SharedAdmission;
+pub use self::shared::{SharedAdmission, counted_metrics};
 
 /// From this load on anchors ask before they announce a request, so that a burst finds them doing so.
 const ASKING_LOAD: f64 = 0.5;

@@ -17,9 +17,14 @@ const SECONDS: [f64; 12] = [0.001, 0.01, 0.05, 0.1, 0.25, 0.5, 1., 2., 5., 10., 
 
 static WAITS: LazyLock<HistogramVec> = LazyLock::new(|| {
     let (name, help) =
-        ("driftwood_executor_turn_wait_seconds", "How long turns waited to be let in.");
+        ("driftwood_executor_turn_wait_seconds", "A histogram of how long turns waited for room.");
     register_histogram_vec!(name, help, &["app"], SECONDS.into()).expect("it is registered once")
 });
+
+/// All that an executor counts, for the manual.
+pub fn counted_metrics() -> Vec<&'static dyn prometheus::core::Collector> {
+    vec![&*WAITS]
+}
 
 pub struct SharedAdmission {
     admission: Mutex<Admission>,

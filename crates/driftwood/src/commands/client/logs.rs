@@ -11,7 +11,7 @@ use crate::commands::print::emit;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 
-/// Print the last of a program's stdout and stderr
+/// Print the last 256 KiB of a program's stdout and stderr, also after it has ended
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The program

@@ -84,7 +84,7 @@ pub enum Command {
     Rm(bulk::Args),
     /// List the controllers, anchors and executors
     Nodes(Format),
-    /// Show how much memory would be left if the sleepers woke and a zone were lost
+    /// Show the load, and the memory and cores that would be left if the sleepers woke and a zone were lost
     Capacity(Format),
     /// Keep new programs away from executors. Those that they have stay
     Cordon(machines::Executors),
@@ -103,11 +103,12 @@ pub enum Command {
     },
     /// Print the cluster's format level, which the first leader of a new release raises by itself
     RaiseFormat,
-    /// Finish a restore: say that the original cluster is gone for good, so that this one may delete from its store
+    /// Tell a cluster that was started from a copy of another's disks that the original is gone for good, so
+    /// that it may delete from its store
     ClaimStore,
     /// Show the cluster in brief, and all that is wrong with it
     Status(Format),
-    /// Show what has happened lately, with a timeline of each failover
+    /// Show the present leader's last 2,048 events, with a timeline of each failover
     Events(Format),
     /// Manage the values that anchors put in place of ${secret.NAME}
     #[command(subcommand)]

@@ -14,7 +14,7 @@ use crate::local::{self, State};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
-/// Empty an executor or an anchor, and keep it empty until `undrain`
+/// Empty an executor or an anchor, and return once it is safe to kill. It stays empty until `undrain`
 #[derive(Debug, clap::Args)]
 pub struct Drain {
     /// The executor or anchor

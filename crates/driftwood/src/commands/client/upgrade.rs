@@ -34,7 +34,7 @@ pub struct Args {
     /// Apply only the limits and egress rules, which asks nothing of the program
     #[arg(long)]
     keep_code: bool,
-    /// Give new code even to a TypeScript program that 0.3.0 built, which then loses its /tmp
+    /// Give new code even to a program whose old SDK cannot hand its /tmp over, which then loses that
     #[arg(long, conflicts_with = "keep_code")]
     drop_files: bool,
     /// Try the new code on copies, change nothing, and list what would be carried, dropped or refused

@@ -20,7 +20,8 @@ use crate::solo::{self, compile};
 const RUN_ON_FOR: Duration = Duration::from_secs(60);
 const AFTER_THE_END: &str = "the replay matches, and after its last chunk";
 
-/// Run a program's past again on this machine, and say whether it does the same
+/// Run a recording, or what a program has done since its latest checkpoint, again on this machine, and say
+/// whether it does the same. It sends nothing
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A file from `driftwood run --record`, or else a program in the cluster, which is not disturbed
@@ -29,7 +30,7 @@ pub struct Args {
     /// Start a program from the checkpoint before its latest
     #[arg(long, conflicts_with = "module")]
     fallback: bool,
-    /// Replay a file on this Wasm instead of the recorded module
+    /// Replay a file on this Wasm instead of the recorded module. Any change to the code can make it diverge
     #[arg(long, value_name = "FILE")]
     module: Option<PathBuf>,
     /// The read-only files of that module
