@@ -120,11 +120,11 @@ fn heading(arg: &Arg) -> String {
 
 fn description(arg: &Arg, help: &str) -> String {
     let (help, default) = match help.strip_suffix(']').and_then(|it| it.split_once(" [default: ")) {
-        Some((help, default)) => (help, Some(default.to_owned())),
-        None => (help, arg.get_default_values().first().map(|it| format!("`{}`", it.display()))),
+        Some((help, default)) => (help, Some(sentences(default))),
+        None => (help, arg.get_default_values().first().map(|it| format!("`{}`.", it.display()))),
     };
     match default {
-        Some(default) => format!("{} Default: {default}.", sentences(help)),
+        Some(default) => format!("{} Default: {default}", sentences(help)),
         None if arg.is_required_set() && !arg.is_positional() => sentences(help) + " Required.",
         None => sentences(help),
     }
@@ -133,7 +133,10 @@ fn description(arg: &Arg, help: &str) -> String {
 /// Help is plain text without a last full stop. Words that Markdown would take for markup become code.
 fn sentences(help: &str) -> String {
     let quote = |word: &str| {
-        let bare = word.trim_end_matches(['.', ',', ';', ':', ')']);
+        let bare = match word.ends_with("...") {
+            true => word,
+            false => word.trim_end_matches(['.', ',', ';', ':', ')', '"']).trim_end_matches("'s"),
+        };
         let is_code = bare.starts_with("--") || bare.contains(['*', '<', '$', '_']);
         if is_code || bare.contains("://") {
             format!("`{bare}`{}", &word[bare.len()..])
@@ -145,5 +148,6 @@ fn sentences(help: &str) -> String {
         0 => part.split(' ').map(quote).collect::<Vec<_>>().join(" "),
         _ => format!("`{part}`"),
     });
-    format!("{}.", parts.collect::<String>().trim_end_matches('.'))
+    let text: String = parts.collect();
+    format!("{}.", text.strip_suffix('.').unwrap_or(&text))
 }
