@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use prometheus::core::Collector;
-use prometheus::{IntCounter, IntCounterVec, register_int_counter, register_int_counter_vec};
+use prometheus::{Gauge, Histogram, IntCounter, IntCounterVec};
+use prometheus::{register_gauge, register_histogram};
+use prometheus::{register_int_counter, register_int_counter_vec};
 
 const ONCE: &str = "each is registered once";
 
@@ -16,9 +18,26 @@ pub static FAILOVERS: LazyLock<IntCounterVec> =
 pub static FAILURES: LazyLock<IntCounterVec> =
     LazyLock::new(|| by_app("driftwood_failures_total", "Programs that failed or diverged."));
 
+pub static TICK_GAPS: LazyLock<Histogram> = LazyLock::new(|| {
+    let (name, help) = (
+        "driftwood_leader_tick_seconds",
+        "A histogram of the leader's ticks, which take 50 ms unless it lacks CPU.",
+    );
+    let seconds = vec![0.055, 0.06, 0.075, 0.1, 0.15, 0.25, 0.5, 1., 2.5];
+    register_histogram!(name, help, seconds).expect(ONCE)
+});
+pub static LISTS_WAITING: LazyLock<Gauge> = LazyLock::new(|| {
+    let help = "Nodes' lists that the leader has not read yet.";
+    register_gauge!("driftwood_leader_lists_waiting", help).expect(ONCE)
+});
+pub static LISTS_WAIT: LazyLock<Gauge> = LazyLock::new(|| {
+    let help = "How long the next of those has waited. Sleepers' new users wait as long.";
+    register_gauge!("driftwood_leader_lists_wait_seconds", help).expect(ONCE)
+});
+
 /// All that a controller counts, for the manual.
 pub fn counted_metrics() -> Vec<&'static dyn Collector> {
-    vec![&*EVICTIONS, &*FAILOVERS, &*FAILURES]
+    vec![&*EVICTIONS, &*FAILOVERS, &*FAILURES, &*TICK_GAPS, &*LISTS_WAITING, &*LISTS_WAIT]
 }
 
 fn by_app(name: &str, help: &str) -> IntCounterVec {
