@@ -92,6 +92,17 @@ pub struct Args {
     trust_metadata: bool,
 }
 
+/// The API has threads of its own. On the controller's, its handshakes and long answers would keep the leader from its
+/// nodes and followers, who would take that for its death.
+async fn serve_api(
+    listener: Box<dyn driftwood_net::Listener>,
+    router: axum::Router,
+    access: Access,
+) -> anyhow::Result<()> {
+    let serve = async { match api::serve(listener, router, access).await {} };
+    tokio::task::spawn_blocking(|| super::serve(serve)).await.context("the API has panicked")?
+}
+
 impl Args {
     /// Runs the controller until it is killed.
     pub fn run(self, security: &Security, token: Option<&str>) -> anyhow::Result<()> {
@@ -172,7 +183,7 @@ impl Args {
                 return pending().await;
             };
             let port = security.for_anyone(Box::new(port.await.context("cannot share a port")?));
-            match api::serve(port, router.clone(), access_at(address)).await {}
+            serve_api(port, router.clone(), access_at(address)).await
         };
         let leader = (controller.handle(), controller.control_address());
         // The API answers meanwhile, so that `status` can name the metadata nodes that are down.
@@ -193,7 +204,7 @@ impl Args {
             }
             failure = serve_shared => failure,
             failure = run => failure,
-            never = api::serve(listener, own_router, own_access) => match never {},
+            failure = serve_api(listener, own_router, own_access) => failure,
         }
     }
 
