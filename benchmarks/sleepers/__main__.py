@@ -22,6 +22,7 @@ from pathlib import Path
 
 from namespaces import ISOLATE, say, until
 
+from .burst import time_burst
 from .causes import complaints
 from .counter import deploy
 from .loopback import Loopback, LoopbackCluster
@@ -40,6 +41,7 @@ COUNTS = {
     "clients": (256, "how many starts or wakes are under way at once"),
     "processes": (6_000, "starts pause while more programs than this are awake"),
     "calm": (10, "seconds to wait before each loss and each measurement of memory"),
+    "paused": (0, "how many executors stand still for a moment during a --burst"),
 }
 
 
@@ -71,6 +73,11 @@ def parse() -> argparse.Namespace:
         choices=["rollout", "rollbacks"],
         help="instead of the other measurements: upgrade all through the leader's loss, or undo two bad releases",
     )
+    parser.add_argument(
+        "--burst",
+        action="store_true",
+        help="instead of the other measurements: start and wake programs while the leader lacks CPU",
+    )
     losses = ["rack", "zone", "zone+metadata-leader"]
     parser.add_argument("--losses", nargs="*", choices=losses, default=["rack"] * 3)
     return parser.parse_args()
@@ -97,6 +104,8 @@ async def measure(run: Run) -> None:
         await run.grow()
     if run.args.release:
         return await (time_rollout if run.args.release == "rollout" else time_rollbacks)(run)
+    if run.args.burst:
+        return await time_burst(run)
     await run.time_views()
     if run.args.wakes:
         await run.time_wakes()
