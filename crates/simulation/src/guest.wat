@@ -52,6 +52,8 @@
   (global $cells_sum (mut i64) (i64.const 0))
   (global $rounds (mut i64) (i64.const 0))
   (global $subscribed (mut i32) (i32.const 0))
+  ;; A bit for each slot whose user's request has yet to come.
+  (global $ungreeted (mut i32) (i32.const 0))
   (global $alarm (mut i64) (i64.const 0))
 
   (func $mix (param $value i64)
@@ -258,12 +260,22 @@
       (then (global.set $identity (i64.xor (global.get $first_identity) (i64.load (i32.const 8270))))))
     (call $tell (local.get $slot) (i32.const 0) (global.get $version) (local.get $count)))
 
+  (func $bit (param $slot i32) (result i32)
+    (i32.shl (i32.const 1) (i32.shr_u (i32.sub (local.get $slot) (i32.const 1024)) (i32.const 4))))
+
+  ;; An answer that came before its request would open no WebSocket, and the host would see no messages there.
+  (func $greet (param $slot i32)
+    (if (i32.eqz (i32.and (global.get $ungreeted) (call $bit (local.get $slot)))) (then (return)))
+    (global.set $ungreeted (i32.xor (global.get $ungreeted) (call $bit (local.get $slot))))
+    (call $write_all (i32.load (local.get $slot)) (i32.const 64) (i32.const 36)))
+
   (func $read_user (param $slot i32) (local $count i32) (local $at i32) (local $byte i32)
     (local.set $count (call $read (i32.load (local.get $slot))))
     (if (i32.eqz (local.get $count))
       (then (global.set $clean_ends (i64.add (global.get $clean_ends) (i64.const 1)))))
     (if (i32.le_s (local.get $count) (i32.const 0))
       (then (return (call $hang_up (local.get $slot)))))
+    (call $greet (local.get $slot))
     (call $echo (local.get $slot) (local.get $count))
     (loop $next
       (local.set $byte (i32.load8_u offset=8264 (local.get $at)))
@@ -330,7 +342,8 @@
     (if (call $begins_with (i64.const 0x2e2f_2054_5550))
       (then (call $restore (local.get $fd) (local.get $count)) (return (call $hang_up (local.get $slot)))))
     (call $write_all (i32.const 1) (i32.const 64) (i32.const 34))
-    (call $write_all (local.get $fd) (i32.const 64) (i32.const 36))
+    (global.set $ungreeted (i32.or (global.get $ungreeted) (call $bit (local.get $slot))))
+    (if (i32.gt_s (local.get $count) (i32.const 0)) (then (call $greet (local.get $slot))))
     (drop (call $environ (i32.const 8) (i32.const 12)))
     (if (i32.eq (i32.load (i32.const 8)) (i32.const 1)) (then (drop (call $set_flags (local.get $fd) (i32.const 0)))))
     (if (i32.le_s (local.get $count) (i32.const 0)) (then (return)))
