@@ -26,6 +26,12 @@ Two wrong turns:
 - The test for whether a pattern needs the tables was itself a pattern that did, and recursed without end.
 - We assumed that the engine folds the strings of `\q{…}`. With `i` it matches none that has a character beyond U+FFFF, so `/\p{RGI_Emoji}/iv` missed "👍🏽". Such a set is now put inside `(?-i:…)`, with each string in every mixture of cases.
 
+**Backreferences** came last. The engine compares one by itself, with an old table. Under `i` it does not equate the cases of Georgian, of newer letters or of those beyond U+FFFF, nor "ſ" with "s", and we first wrote that no rewriting reaches that.
+No rewriting of the *pattern* does, but one of the text does: such a pattern gets an `exec` of its own, which matches a copy in which those letters are folded, and cuts the results from the original (`backreferences.js`).
+
+- Replacing `exec` on the prototype would take every pattern off the engine's fast paths. An own `exec` is lost when `split` and `matchAll` copy a pattern, so these few also have a `constructor` that keeps it.
+- Looking for such letters costs a pass over each new text, which would make a lexer quadratic. So only a pattern whose group can match one gets it. `<(\w+)>.*</\1>` with `i` alone does not.
+
 ## Collation
 
 ICU does not show its weights, so `build/collation.js` finds them by asking four collators. A letter that sorts between "f" and "f" followed by U+FFFF begins with "f", and a binary search finds the rest.
@@ -56,7 +62,7 @@ We could not tell the start-up times apart in the noise. The machine was loaded,
 
 ## What is left
 
-- The engine compares a backreference by itself, with an old table. Under `i` it does not equate the cases of Georgian, of newer letters or of those beyond U+FFFF, nor "ſ" with "s". No rewriting of the pattern reaches that.
+- A backreference in a pattern with `(?i:…)` or `(?-i:…)` throws a `RangeError` if it might have to compare a letter that the engine misses. `RegExp.$1` shows such a letter in its other case.
 - Under `sensitivity: "accent"`, the ligatures U+FCF2 to U+FCF4 differ from their decompositions, where ICU finds them equal.
 - A literal in the text of an `eval` that is called under another name is not edited.
 - `structuredClone` of a rewritten pattern matches rightly, but shows the long `source`.

@@ -253,6 +253,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "guest/state.js"),
     file!("js", "guest/streams.js"),
     file!("js", "guest/tcp.js"),
+    file!("js", "guest/text/backreferences.js"),
     file!("js", "guest/text/case.js"),
     file!("js", "guest/text/collation.js"),
     file!("js", "guest/text/intl.js"),

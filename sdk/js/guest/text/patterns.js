@@ -6,6 +6,7 @@
 import { RegExpParser } from "@eslint-community/regexpp";
 import PROPERTIES from "generated:properties";
 
+import { execFor } from "./backreferences.js";
 import { CASED, equalsOf } from "./case.js";
 
 /** @typedef {any} Node Of regexpp's tree. */
@@ -15,11 +16,14 @@ const RANGE = /\\u\{(\w+)\}(?:-\\u\{(\w+)\})?/g;
 const WORD = String.raw`\u{30}-\u{39}\u{41}-\u{5a}\u{5f}\u{61}-\u{7a}\u{17f}\u{212a}`;
 const MAX_SPELLINGS = 4096;
 
-/** @type {(source: string, flags: string, Engine: RegExpConstructor) => string} */
+/** @type {(source: string, flags: string, Engine: RegExpConstructor) => { model: RegExp, isChanged: boolean, exec?: Function }} */
 export function spellOut(source, flags, Engine) {
   const mode = { unicode: flags.includes("u"), unicodeSets: flags.includes("v") };
   const pattern = new RegExpParser().parsePattern(source, 0, source.length, mode);
-  return new Speller(flags.replace(/[^uv]/g, ""), Engine).spell(pattern, flags.includes("i"));
+  const speller = new Speller(flags.replace(/[^uv]/g, ""), Engine);
+  const spelled = speller.spell(pattern, flags.includes("i"));
+  const model = new Engine(spelled, flags);
+  return { model, isChanged: spelled !== source, exec: execFor(pattern, model, (node) => speller.spell(node, true), Engine) };
 }
 
 class Speller {

@@ -22,8 +22,10 @@ function RegExp(pattern, flags) {
   /** @type {Function} */
   const Class = !new.target || new.target === RegExp ? Engine : new.target;
   if (!needsTables(source, allFlags)) return Reflect.construct(Engine, [source, allFlags], Class);
-  const { model, shown } = prepare(source, allFlags);
+  const { model, shown, exec } = prepare(source, allFlags);
   const made = Reflect.construct(Engine, [model], Class);
+  if (exec && made.exec === Engine.prototype.exec) Object.defineProperty(made, "exec", { value: exec, configurable: true, writable: true });
+  if (exec && Class === Engine) Object.defineProperty(made, "constructor", { value: Copier, configurable: true, writable: true });
   return shown === undefined ? made : show(made, shown);
 }
 
@@ -33,21 +35,23 @@ const show = (made, value) => Object.defineProperty(made, "source", { value, con
 const { compile: engineCompile } = Engine.prototype;
 Engine.prototype.compile = function compile(pattern, flags) {
   const made = RegExp(pattern, flags);
+  delete this.exec;
+  if (Object.hasOwn(made, "exec")) Object.defineProperties(this, { exec: Object.getOwnPropertyDescriptor(made, "exec"), constructor: { value: Copier, configurable: true } });
   return show(engineCompile.call(this, made), made.source);
 };
 
-/** @type {(source: string, flags: string) => { model: globalThis.RegExp, shown?: string }} */
+/** @type {(source: string, flags: string) => { model: globalThis.RegExp, shown?: string, exec?: Function }} */
 function prepare(source, flags) {
   const key = `${flags}/${source}`;
   if (!remembered.has(key)) {
     if (remembered.size >= MAX_REMEMBERED) remembered.clear();
-    const spelled = spellOut(source, flags);
-    remembered.set(key, { model: new Engine(spelled, flags), shown: spelled === source ? undefined : asInLiteral(source) });
+    const { isChanged, ...prepared } = spellOut(source, flags);
+    remembered.set(key, { ...prepared, shown: isChanged ? asInLiteral(source) : undefined });
   }
   return remembered.get(key);
 }
 
-/** @type {(source: string, flags: string) => string} */
+/** @type {(source: string, flags: string) => { model: globalThis.RegExp, isChanged: boolean, exec?: Function }} */
 function spellOut(source, flags) {
   try {
     return require("./patterns.js").spellOut(source, flags, Engine);
@@ -70,4 +74,9 @@ Object.defineProperty(RegExp, Symbol.species, {
     return this === RegExp ? Engine : this;
   },
 });
+/** Copies a regular expression that has an `exec` of its own, which the engine's class would leave out. @param {unknown} pattern @param {unknown} [flags] */
+function Copier(pattern, flags) {
+  return Reflect.construct(RegExp, [pattern, flags]);
+}
+Object.defineProperty(Copier, Symbol.species, { value: Copier });
 globalThis.RegExp = Engine.prototype.constructor = __driftwood.RegExp = /** @type {any} */ (RegExp);

@@ -65,6 +65,24 @@ for (const flags of ["gi", "giu"]) {
   });
 }
 
+for (const flags of ["i", "iu"]) {
+  probe(`what a backreference equates with ${flags}`, () => {
+    const letters = characters(0x1f000).match(/\p{Changes_When_Casemapped}/gu);
+    const pair = new RegExp("^(.)\\1$", flags);
+    const others = (letter) => [letter.toLowerCase(), letter.toUpperCase(), letter.toUpperCase().toLowerCase()];
+    return digest(letters.map((letter) => others(letter).map((other) => +pair.test(letter + other) + 2 * pair.test(other + letter))).join());
+  });
+}
+
+const DOUBLED = "აბ ᲐᲑ, 𐐨𐐩 𐐀𐐁, ſo SO; no ᲐᲐ";
+
+probeEach("a backreference that ignores case", {
+  "gives the text's own letters": () => [/(\S+) \1/iu, /(?<word>\S+) \k<word>(x)?/diu].map((it) => it.exec(DOUBLED.slice(6))).map((it) => [it, { ...it }, it.indices]),
+  "works in each method": () => [DOUBLED.replace(/(\S+) \1/giu, "$1"), DOUBLED.split(/(\S+) \1/iu), DOUBLED.search(/(\S\S) \1/i), Array.from(DOUBLED.matchAll(/(\S+) \1/giv), (it) => [it, it.index])],
+  "keeps its place": () => [3, 7].map((lastIndex) => Object.assign(/(\S+) \1/iuy, { lastIndex })).map((it) => [it.test(DOUBLED), it.lastIndex, it.source]),
+  "is right for plain text": () => ["<B>x</b>", "<b>x</i>"].map((text) => [/<(\w+)>.*<\/\1>/i.exec(text), /<([^>]+)>.*<\/\1>/i.exec(text)]),
+});
+
 const MEMBERS = ["k", "S", "é", "ß", "ς", "ǅ", "ı", "ა", "a-z", "A-F", "À-ÿ", "Α-Ω", "\\w", "\\W", "\\d", "\\S"];
 const UNICODE_MEMBERS = ["𐐨", "\\u{1e900}-\\u{1e905}", "\\p{Lu}", "\\P{Ll}", "\\p{sc=Greek}"];
 const TEXT = "aAfFkKKsSſ1_ éÉÿŸßẞσςΣµμǄǅǆıiIİაᲐ𐐀𐐨𞤀𞤢’中";
