@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::copy::{Change, Request, Work};
 use driftwood_protocol::fork::{Cut, ForkTerms};
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::rewind::Sighting;
+use driftwood_protocol::rewind::{FIRINGS_MAX, Sighting};
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{FileLimits, FormatLevel, JournalMode, Spec};
@@ -195,6 +195,24 @@ fn a_rewound_program_has_that_moments_alarms_less_the_firings_though_none_is_rep
     assert_eq!(rings(guest), ["cancelled"]);
     guest.world.advance(HOUR);
     assert_eq!(rings(guest), ["hourly"]);
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn a_rewind_brings_back_a_cancelled_alarm_however_many_others_have_fired_since() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "cancelled", NINE);
+    assert!(serves(guest, Opening::Ingress));
+    let turn = guest.program.last_turn().unwrap().number.0;
+    set(guest, "cancelled", r#"{"at": "2030-01-01T00:00:00Z", "path": "/"}"#);
+    guest.world.advance(HOUR + Duration::from_secs(1));
+    for id in 0..=FIRINGS_MAX {
+        set(guest, &id.to_string(), NINE);
+        assert_eq!(rings(guest), [id.to_string()]);
+    }
+
+    rewind_with(guest, turn, glimpse(guest, guest.chunks.len()));
+    assert_eq!(rings(guest), ["cancelled"], "a known issue");
 }
 
 #[test]
