@@ -1,6 +1,6 @@
 """Some corners give other results in a program than natively.
 
-A connection to a closed port succeeds in Go, and in any language under a `tls://` rule.
+A connection to a closed port succeeds under a `tls://` rule.
 
 Takes about 90 s.
 """
@@ -19,19 +19,9 @@ const { CLOSED } = process.env;
 console.log(await new Promise((tell) => tls.connect(CLOSED, "127.0.0.1", () => tell("connected")).on("error", () => tell("refused"))));
 process.exit(0);
 """
-GO = """package main
-
-import ("fmt"; "net"; "os")
-
-func main() {
-	_, err := net.Dial("tcp", "127.0.0.1:"+os.Getenv("CLOSED"))
-	fmt.Println(map[bool]string{true: "connected", false: "refused"}[err == nil])
-}
-"""
 # Each project's files, and its rule's scheme.
 CASES = {
     "javascript": ({"main.js": JAVASCRIPT, "package.json": '{"type": "module"}'}, "tls"),
-    "go": ({"main.go": GO, "go.mod": "module app\n"}, "tcp"),
 }
 
 closed = socket.socket()

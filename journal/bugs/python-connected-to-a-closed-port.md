@@ -15,7 +15,6 @@ From format level 3 on, a host whose guest waits journals it as `Dialled`. Pytho
 | In new code on trial | That has no anchor, so code that connects as it starts could never be upgraded to. |
 | Under a `tls://` rule | The anchor's handshake may depend on the program's first bytes. |
 | Under an `http://` or `https://` rule | There is no connection until there is a request. |
-| In Go | The host waits only in `wasi:sockets`, which only a component can import. |
 
 **What failed.** At first a `connect` that does not block never finished unless the program polled the socket, since only then does the C library ask the host. Another independent test found it.
 Now a later `connect`, `send`, `recv` or `getpeername` polls for it (`case_a_connect_finishes_without_a_poll`).
@@ -26,8 +25,11 @@ Now a later `connect`, `send`, `recv` or `getpeername` polls for it (`case_a_con
 **JavaScript** was first thought to need a new call of the host, because its engine cannot wait for a pollable. But a timer can be tied to any handle, also one of `wasi:sockets`. So `node:net` now connects through that interface (`tcp.js`),
 and holds writes back until the outcome, as Node.js does. The tests are in `typescript/dials.rs`. Its sockets take a few more host calls each, and one more for each write, which was not measured.
 
-**Go and `tls://` have no fix in the libraries.** There the host journals nothing when a connection is made, so to the guest that looks like one which is still being tried. Waiting a while for a refusal would only guess, and delay every sound connection.
-Go needs a way to ask for the wait in `connect` of WASI 0.1, and TLS needs the anchor to confirm before its handshake. `known-issues/corners_differ_from_native.py` shows both.
+**Go** got it for 0.5.0, through two new imports of WASI 0.1's host: `driftwood.dial`, which is `connect` with the wait, and `dialled`, which gives the outcome. Such a socket polls as writable once there is one, so Go's own poller and deadlines do the rest.
+`connect` is unchanged, since stored programs replay through it. The test is `stock_go_dials_listens_and_looks_up_names_and_says_what_is_not_granted`. It had relied on a dial to `db.invalid` succeeding, and now has the dialer's `Control` show that a rule grants it.
+
+**`tls://` has no fix.** The anchor waits 100 ms for the program's first bytes, to name their protocol in its handshake. A program that waited for the anchor would pay that for every connection, and sometimes a second handshake.
+Waiting a while for a refusal would only guess. `known-issues/corners_differ_from_native.py` shows it.
 
 **Tests.** `connect_waits_through_a_failover_but_not_on_trial_or_at_level_2`, and a case of `differential/connections.py`, which compares four ways to connect with CPython.
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 	"time"
 )
 
@@ -37,11 +38,15 @@ var behaviours = map[string]func(){
 	"hoard-sockets": func() {
 		for {
 			var hoard []interface{ Close() error }
+			var dials sync.WaitGroup
 			for range 5000 {
-				if conn, err := net.Dial("tcp", os.Getenv("SINK")); err == nil {
-					hoard = append(hoard, conn)
-				}
+				dials.Go(func() {
+					if conn, err := net.Dial("tcp", os.Getenv("SINK")); err == nil {
+						hoard = append(hoard, conn)
+					}
+				})
 			}
+			dials.Wait()
 			time.Sleep(5 * time.Second)
 			for _, conn := range hoard {
 				conn.Close()

@@ -205,7 +205,7 @@ fn check(wasm: &[u8]) -> Result<(), LoadError> {
         };
         return Err(LoadError::unsupported(
             problem,
-            "import only WASI 0.1, `driftwood.listen`, `driftwood.connect` and `driftwood.encrypts`",
+            "import only WASI 0.1, and `listen`, `connect`, `dial`, `dialled` and `encrypts` of `driftwood`",
         ));
     }
 

@@ -112,6 +112,8 @@ imports! {
     WASI sock_send(a: u32, b: u32, c: u32, d: u32, e: u32);
     WASI sock_shutdown(a: u32, b: u32);
     DRIFTWOOD connect(a: u32, b: u32, c: u32);
+    DRIFTWOOD dial(a: u32, b: u32, c: u32);
+    DRIFTWOOD dialled(a: u32);
     DRIFTWOOD encrypts(a: u32, b: u32, c: u32);
     DRIFTWOOD listen(a: u32);
 }

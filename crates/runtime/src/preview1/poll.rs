@@ -5,7 +5,7 @@ use super::errno::{Errno, Stop};
 use super::memory::{field, words};
 use super::process::{MONOTONIC, REALTIME};
 use super::{Call, Done};
-use crate::host::{Interest, Timer};
+use crate::host::{Error, Interest, Timer};
 
 /// Both directions of every descriptor, and as many timers.
 const MAX_SUBSCRIPTIONS: u32 = 4096;
@@ -79,6 +79,12 @@ impl Call<'_> {
         let (interest, bytes) = match (object, subscription[8]) {
             (Object::Socket(socket), READ) => {
                 (Interest::Read(socket), self.host.net.unread(socket))
+            }
+            // Only a socket from `dial` can be in this state, so no older module replays differently.
+            (Object::Socket(socket), _)
+                if self.host.net.dial_outcome(socket) == Err(Error::WouldBlock) =>
+            {
+                (Interest::Dial(socket), 1)
             }
             (Object::Socket(socket), _) => (Interest::Write(socket), 1),
             (Object::Listener, READ) => (Interest::Accept, 1),

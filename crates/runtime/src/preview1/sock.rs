@@ -14,10 +14,28 @@ impl Call<'_> {
     }
 
     pub fn connect(&mut self, address: u32, len: u32, fd_out: u32) -> Done {
+        self.open_socket(address, len, fd_out, false)
+    }
+
+    /// Like `connect`, for a guest that then asks [`Self::dialled`]. The socket polls as writable once that knows.
+    pub fn dial(&mut self, address: u32, len: u32, fd_out: u32) -> Done {
+        self.open_socket(address, len, fd_out, true)
+    }
+
+    /// Whether the connection could be made, or `EAGAIN` until the anchor has said.
+    pub fn dialled(&mut self, fd: u32) -> Done {
+        Ok(self.host.net.dial_outcome(self.fds.socket(fd)?)?)
+    }
+
+    fn open_socket(&mut self, address: u32, len: u32, fd_out: u32, awaits_dial: bool) -> Done {
         let address = self.memory.str(address, len)?;
-        let fd = self
-            .fds
-            .insert(Flags::default(), || Ok(Object::Socket(self.host.connect(address)?)))?;
+        let fd = self.fds.insert(Flags::default(), || {
+            let socket = self.host.connect(address)?;
+            if awaits_dial {
+                self.host.net.await_dial(socket);
+            }
+            Ok(Object::Socket(socket))
+        })?;
         Ok(self.memory.write_size(fd_out, fd)?)
     }
 

@@ -11,9 +11,12 @@ import (
 
 // A string crosses the boundary as a pointer and a length.
 //
-//go:wasmimport driftwood connect
+//go:wasmimport driftwood dial
 //go:noescape
-func hostConnect(address string, fd *int32) syscall.Errno
+func hostDial(address string, fd *int32) syscall.Errno
+
+//go:wasmimport driftwood dialled
+func hostDialled(fd int32) syscall.Errno
 
 // explainedError tells a person why, and lets errors.Is see the usual code.
 type explainedError struct {
@@ -24,8 +27,8 @@ type explainedError struct {
 func (e *explainedError) Error() string { return e.text }
 func (e *explainedError) Unwrap() error { return e.errno }
 
-// Every way to dial TCP ends here, once the name has been looked up. It does not wait for the peer:
-// a failure to reach it shows on a later read or write.
+// Every way to dial TCP ends here, once the name has been looked up. It waits for the peer only under a
+// tcp:// rule. Under any other, a failure to reach it shows on a later read or write.
 //
 //driftwood:replace tcpsock_posix.go
 func (sd *sysDialer) dialTCP(ctx context.Context, laddr, raddr *TCPAddr) (*TCPConn, error) {
@@ -40,11 +43,36 @@ func (sd *sysDialer) dialTCP(ctx context.Context, laddr, raddr *TCPAddr) (*TCPCo
 		return nil, err
 	}
 	fd.setAddr(&TCPAddr{IP: IPv4zero}, raddr)
-	if err := sd.control(ctx, fd); err != nil {
+	if err = sd.control(ctx, fd); err == nil {
+		err = awaitPeer(ctx, fd)
+	}
+	if err != nil {
 		fd.Close()
 		return nil, err
 	}
 	return &TCPConn{conn{fd}}, nil
+}
+
+// awaitPeer lets other goroutines run until the anchor says whether it has connected, or ctx ends.
+func awaitPeer(ctx context.Context, fd *netFD) error {
+	errno := hostDialled(int32(fd.pfd.Sysfd))
+	if errno == syscall.EAGAIN {
+		stop := context.AfterFunc(ctx, func() { fd.pfd.SetWriteDeadline(aLongTimeAgo) })
+		err := fd.pfd.RawWrite(func(sysfd uintptr) bool {
+			errno = hostDialled(int32(sysfd))
+			return errno != syscall.EAGAIN
+		})
+		if !stop() {
+			return mapErr(ctx.Err())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if errno != 0 {
+		return os.NewSyscallError("connect", errno)
+	}
+	return nil
 }
 
 func connectByRule(raddr *TCPAddr) (*netFD, error) {
@@ -52,7 +80,7 @@ func connectByRule(raddr *TCPAddr) (*netFD, error) {
 	for _, host := range hostsAt(raddr.IP) {
 		target = JoinHostPort(host, strconv.Itoa(raddr.Port))
 		var sysfd int32
-		switch errno := hostConnect(target, &sysfd); errno {
+		switch errno := hostDial(target, &sysfd); errno {
 		case 0:
 			return adoptSocket(sysfd)
 		case syscall.EACCES:

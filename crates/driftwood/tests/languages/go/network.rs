@@ -24,8 +24,11 @@ fn stock_go_dials_listens_and_looks_up_names_and_says_what_is_not_granted() -> R
     let project = Project::copy_of(CHECKS)?;
     project.build()?;
     let cluster = Cluster::builder(DRIFTWOOD).executors(1).trust(provider.certificate()).up()?;
+    let closed = crate::closed_port::hold()?;
+    let closed_port = closed.local_addr()?.port();
     let granted = [
         url,
+        &format!("tcp://127.0.0.1:{closed_port}"),
         &format!("tcp://localhost:{port}"),
         "tcp://db.invalid:5432",
         "tcp://other.invalid:1",
@@ -34,8 +37,12 @@ fn stock_go_dials_listens_and_looks_up_names_and_says_what_is_not_granted() -> R
     let rules = granted.map(|to| format!("[[egress]]\nto = '{to}'\n")).concat();
     let module = project.path("network.wasm");
     cluster.deploy(&format!("name = 'checks'\nmodule = {module:?}\n{rules}"))?;
-    let env =
-        [("HTTPS_URL", url.into()), ("ECHO_PORT", port.to_string()), ("KEY", Provider::KEY.into())];
+    let env = [
+        ("HTTPS_URL", url.into()),
+        ("ECHO_PORT", port.to_string()),
+        ("CLOSED_PORT", closed_port.to_string()),
+        ("KEY", Provider::KEY.into()),
+    ];
     cluster.start("checks", "checks", &env)?;
     let refused =
         ["other.invalid:5432", "db.invalid:5433"].into_iter().chain(["example.invalid:443"; 3]);

@@ -1,6 +1,6 @@
 // Checks each of the standard library's ways to the network, and exits with an error if one is wrong.
-// Its manifest grants $HTTPS_URL, tcp://localhost:$ECHO_PORT, tcp://db.invalid:5432, tcp://other.invalid:1
-// and http://plain.invalid.
+// Its manifest grants $HTTPS_URL, tcp://localhost:$ECHO_PORT, tcp://127.0.0.1:$CLOSED_PORT,
+// tcp://db.invalid:5432, tcp://other.invalid:1 and http://plain.invalid.
 package main
 
 import (
@@ -57,13 +57,18 @@ func dialing() {
 
 	guarded := net.Dialer{Control: func(_, address string, _ syscall.RawConn) error { return errors.New("not " + address) }}
 	expect(failure(guarded.Dial("tcp", echo)), "not 127.0.0.1:")
+	expect(errors.Is(failure(net.Dial("tcp", "127.0.0.1:"+os.Getenv("CLOSED_PORT"))), syscall.ECONNREFUSED), "true")
+	givenUp, giveUp := context.WithCancel(ctx)
+	impatient := net.Dialer{Control: func(string, string, syscall.RawConn) error { giveUp(); return nil }}
+	expect(failure(impatient.DialContext(givenUp, "tcp", echo)), "operation was canceled")
 	expect(failure(net.Dial("udp", echo)), "Driftwood has no UDP")
 }
 
 func lookingUp() {
 	db, other := must(net.LookupHost("DB.invalid."))[0], must(net.DefaultResolver.LookupNetIP(ctx, "ip", "other.invalid"))[0]
 	expect(must(net.LookupIP("db.invalid")), db)
-	must(net.Dial("tcp", db+":5432")).Close()
+	granted := net.Dialer{Control: func(string, string, syscall.RawConn) error { return errors.New("a rule grants it") }}
+	expect(failure(granted.Dial("tcp", db+":5432")), "a rule grants it")
 	expect(failure(net.Dial("tcp", other.Unmap().String()+":5432")), "no [[egress]] rule in driftwood.toml grants other.invalid:5432")
 	expect(errors.Is(failure(net.Dial("tcp", "db.invalid:5433")), os.ErrPermission), "true")
 	expect(failure(net.LookupHost("not a name")), "no such host")
