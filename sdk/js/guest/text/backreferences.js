@@ -39,8 +39,8 @@ export function execFor(pattern, model, spell, Engine) {
   const groups = [];
   let mixesModes = false;
   visitRegExpAST(pattern, {
-    onBackreferenceEnter: (node) => groups.push(...[node.resolved].flat()),
-    onModifierFlagsEnter: (node) => (mixesModes ||= node.ignoreCase),
+    onBackreferenceEnter: (/** @type {Node} */ node) => groups.push(...[node.resolved].flat()),
+    onModifierFlagsEnter: (/** @type {Node} */ node) => (mixesModes ||= node.ignoreCase),
   });
   if (groups.length === 0 || !(model.ignoreCase || mixesModes)) return undefined;
 
