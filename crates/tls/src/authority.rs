@@ -109,7 +109,7 @@ impl Authority {
 
     fn folder(&self, names: &[&str], roles: Roles) -> Result<Folder, Error> {
         let make = || -> Result<String, rcgen::Error> {
-            let (key, issuer) = (KeyPair::generate()?, Issuer::new(self.params()?, &self.key));
+            let (key, issuer) = (new_key()?, Issuer::new(self.params()?, &self.key));
             Ok(key.serialize_pem() + &member(names, roles)?.signed_by(&key, &issuer)?.pem())
         };
         let identity = make().map_err(file_error(&self.dir.join(KEY_FILE)))?;
@@ -139,7 +139,7 @@ impl Authority {
     }
 
     fn generate(dir: &Path, name: String) -> Result<Self, Error> {
-        let key = KeyPair::generate().map_err(file_error(&dir.join(KEY_FILE)))?;
+        let key = new_key().map_err(file_error(&dir.join(KEY_FILE)))?;
         Ok(Self { dir: dir.to_owned(), name, key })
     }
 
@@ -172,6 +172,12 @@ impl Authority {
         machines.sort();
         Ok(machines)
     }
+}
+
+/// P-256, which every TLS library here accepts. A handshake with P-384, which is rcgen's default and
+/// what certificates had before 0.5.0, takes many times the CPU. The two can be mixed in one chain.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn member(hosts: &[&str], roles: Roles) -> Result<CertificateParams, rcgen::Error> {
@@ -212,4 +218,48 @@ fn write(file: &Path, text: &str, mode: u32) -> Result<(), Error> {
         File::open(&dir)?.sync_all()
     };
     replace().map_err(file_error(file))
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{PKCS_ECDSA_P256_SHA256, PKCS_ECDSA_P384_SHA384};
+
+    use super::*;
+    use crate::Credentials;
+
+    fn is_on_p256(file: &Path) -> bool {
+        let key = KeyPair::from_pem(&fs::read_to_string(file).unwrap()).unwrap();
+        key.algorithm() == &PKCS_ECDSA_P256_SHA256
+    }
+
+    #[test]
+    fn a_new_cluster_has_keys_on_p256() {
+        let dir = tempfile::tempdir().unwrap();
+        let machine = dir.path().join("a");
+        Authority::open(dir.path()).unwrap().issue(&["a"], Roles::ALL, &machine).unwrap();
+        assert!(is_on_p256(&dir.path().join(KEY_FILE)) && is_on_p256(&machine.join(IDENTITY_FILE)));
+    }
+
+    #[tokio::test]
+    async fn a_new_machine_works_with_the_p384_keys_of_an_older_cluster() {
+        let temporary = tempfile::tempdir().unwrap();
+        let dir = temporary.path();
+        let [key, own] = [(); 2].map(|()| KeyPair::generate_for(&PKCS_ECDSA_P384_SHA384).unwrap());
+        let older = Authority { dir: dir.to_owned(), name: FIRST_NAME.to_owned(), key };
+        write(&dir.join(KEY_FILE), &older.key.serialize_pem(), 0o600).unwrap();
+        write(&dir.join(AUTHORITY_FILE), &older.certificate().unwrap(), 0o644).unwrap();
+        let issuer = Issuer::new(older.params().unwrap(), &older.key);
+        let signed = member(&["old"], Roles::ALL).unwrap().signed_by(&own, &issuer).unwrap();
+        let identity = own.serialize_pem() + &signed.pem();
+        Folder { authority: older.trusted().unwrap(), identity }.write(&dir.join("old")).unwrap();
+
+        Authority::open(dir).unwrap().issue(&["new"], Roles::ALL, &dir.join("new")).unwrap();
+        assert!(is_on_p256(&dir.join("new").join(IDENTITY_FILE)));
+        for (from, to) in [("old", "new"), ("new", "old")] {
+            let [client, server] = [from, to].map(|it| Credentials::load(&dir.join(it)).unwrap());
+            let ((near, far), address) = (tokio::io::duplex(1 << 16), format!("{to}:1"));
+            let dialled = client.connector().secure(&address, near);
+            tokio::try_join!(dialled, server.for_members().secure(far)).unwrap();
+        }
+    }
 }
