@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
+use driftwood_net::{Inbound, Network, Outbound};
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::timeouts::LIFELINE_RENEW_EVERY;
 use tokio::time::{sleep, timeout};
 
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::dial::dial;
+
 const REDIAL: Duration = Duration::from_millis(250);
 /// Until its last acknowledgement has gone, a firewall can still reset a new connection.
 const QUIET_AFTER: Duration = Duration::from_secs(1);
@@ -83,29 +84,22 @@ impl Lifeline {
 
     async fn dial(&self) -> Connection {
         loop {
-            let dialled = timeout(DIAL_TIMEOUT, self.dial_once()).await;
+            let greet = |it: &mut Outbound| it.push(&ToAnchor::Lifeline(self.anchor));
+            let dialled = dial(&*self.network, &self.address, greet).await;
             let is_refused =
-                matches!(&dialled, Ok(Err(it)) if it.kind() == io::ErrorKind::ConnectionRefused);
+                matches!(&dialled, Err(it) if it.kind() == io::ErrorKind::ConnectionRefused);
             self.is_refused.store(is_refused, Ordering::Relaxed);
             match dialled {
-                Ok(Ok(connection)) => return connection,
-                _ => sleep(REDIAL).await,
+                Ok((inbound, _outbound)) => return Connection { inbound, _outbound },
+                Err(_) => sleep(REDIAL).await,
             }
         }
-    }
-
-    async fn dial_once(&self) -> io::Result<Connection> {
-        let socket = self.network.connect_to(driftwood_tls::Role::Anchor, &self.address).await?;
-        let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await?;
-        outbound.send(&ToAnchor::Lifeline(self.anchor)).await?;
-        inbound.recv::<FromAnchor>().await?;
-        Ok(Connection { inbound, _outbound: outbound })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use driftwood_net::{Listener, Pipes};
+    use driftwood_net::{Encoding, Listener, Pipes, handshake};
     use driftwood_protocol::timeouts::ANCHOR_SILENCE_MAX;
 
     use super::*;

@@ -30,6 +30,16 @@ pub trait Network: Send + Sync + 'static {
         Ok(socket)
     }
 
+    /// The first half of [`connect`](Self::connect), which takes no work of the peer's process.
+    async fn reach(&self, address: &str) -> io::Result<Socket> {
+        self.connect(address).await
+    }
+
+    /// The second half, in which both ends prove who they are.
+    async fn authenticate(&self, _address: &str, reached: Socket) -> io::Result<Socket> {
+        Ok(reached)
+    }
+
     /// Listens on `host:port`.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use driftwood_protocol::timeouts::HANDSHAKE_MAX;
 use futures::FutureExt;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -13,7 +14,6 @@ use crate::{Listener, Socket, within};
 const PENDING_MAX: usize = 1024;
 /// No connection is evicted sooner. Those that come meanwhile wait in the kernel's backlog.
 const EVICTED_AFTER: Duration = Duration::from_millis(400);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Runs a [`PreAuthQueue`] for ever, for an `authenticate` that itself hands off the peers that it
@@ -88,7 +88,7 @@ where
         {
             oldest.abort();
         }
-        let (handshake, mut time_left) = ((self.authenticate)(socket), HANDSHAKE_TIMEOUT);
+        let (handshake, mut time_left) = ((self.authenticate)(socket), HANDSHAKE_MAX);
         let in_time = async move { within(&mut time_left, handshake).await.ok().flatten() };
         self.by_age.push_back((Instant::now(), self.handshakes.spawn(in_time)));
     }

@@ -43,7 +43,14 @@ enum Side {
 #[async_trait]
 impl Network for SharedKey {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
-        let mut socket = Tcp.connect(address).await?;
+        self.authenticate(address, self.reach(address).await?).await
+    }
+
+    async fn reach(&self, address: &str) -> io::Result<Socket> {
+        Tcp.connect(address).await
+    }
+
+    async fn authenticate(&self, address: &str, mut socket: Socket) -> io::Result<Socket> {
         let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
         let port = port.ok_or(io::ErrorKind::InvalidInput)?;
         let mut nonces = [rand::random(), Nonce::default()];

@@ -113,6 +113,10 @@ pub const RETRY_AFTER: Duration = ms(1_000);
 /// An executor's share of a program's `max_delay`, and so what anchors leave of it. For this long at most, an answer
 /// waits for others to share its log entry.
 pub const EXECUTOR_GATHERS: Duration = ms(3);
+/// How long an executor waits for an anchor's machine to accept a connection.
+pub const LINK_CONNECT_MAX: Duration = ms(2_000);
+/// How long any listener gives a caller to authenticate, and so how long an executor then waits for an anchor.
+pub const HANDSHAKE_MAX: Duration = ms(10_000);
 /// How often an executor pings an anchor.
 pub const KEEPALIVE: Duration = ms(1_000);
 /// Either end hangs up on a link that has been silent for longer.
@@ -243,6 +247,11 @@ const _: () = {
         &[LINK_SILENCE_MAX, KEEPALIVE],
         LINK_STEADY_AFTER,
         "a silent link must not count as steady",
+    );
+    fits(
+        &[LINK_CONNECT_MAX, HANDSHAKE_MAX, LINK_CONNECT_MAX],
+        AWAY_AFTER,
+        "effects must outwait a dial that hangs",
     );
     fits(&[KEEPALIVE; 3], LINK_SILENCE_MAX, "one late ping must not break a link");
     fits(

@@ -123,27 +123,41 @@ impl Gate {
 
 /// While it does not accept, callers wait in the kernel's queue for whichever process goes on.
 pub fn guard(hub: Arc<Hub>, listener: Box<dyn Listener>) -> Box<dyn Listener> {
-    Box::new(Guarded(hub, listener))
+    Box::new(Guarded { hub, port: listener.port(), listener: Some(listener) })
 }
 
-struct Guarded(Arc<Hub>, Box<dyn Listener>);
+struct Guarded {
+    hub: Arc<Hub>,
+    port: u16,
+    /// Dropped with the handover, so that callers who were in mid-handshake dial the successor at once.
+    listener: Option<Box<dyn Listener>>,
+}
 
 #[async_trait]
 impl Listener for Guarded {
     async fn accept(&mut self) -> io::Result<Socket> {
-        let Self(hub, listener) = self;
-        loop {
-            hub.gate.until(Stage::Open).await;
+        let gate = &self.hub.gate;
+        while let Some(listener) = &mut self.listener {
+            let while_open = async {
+                gate.until(Stage::Open).await;
+                tokio::select! {
+                    biased;
+                    () = gate.until(Stage::Frozen) => None,
+                    accepted = listener.accept() => Some(accepted),
+                }
+            };
             tokio::select! {
                 biased;
-                () = hub.gate.until(Stage::Frozen) => {}
-                () = hub.gate.until(Stage::HandedOver) => {}
-                accepted = listener.accept() => return accepted,
+                () = gate.until(Stage::HandedOver) => self.listener = None,
+                accepted = while_open => if let Some(accepted) = accepted {
+                    return accepted;
+                },
             }
         }
+        std::future::pending().await
     }
 
     fn port(&self) -> u16 {
-        self.1.port()
+        self.port
     }
 }

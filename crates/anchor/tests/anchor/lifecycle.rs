@@ -10,12 +10,23 @@ use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
 use driftwood_protocol::inquiry::{Fate, Inquiry};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::timeouts::LINK_CONNECT_MAX;
+use tokio::io::AsyncReadExt;
+use tokio::time::timeout;
 
 use crate::executor::{Link, PROGRAM};
 use crate::rig::{ANCHOR, EXECUTOR, Rig, settings};
 
 fn drain_within(ms: Option<u64>) -> AnchorOrder {
     AnchorOrder::Settings(AnchorSettings { drain_within_ms: ms, ..settings() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_has_handed_over_hangs_up_on_callers_that_it_will_never_accept() {
+    let rig = Rig::on_pipes().await;
+    let mut caller = rig.hand_over_while_called().await;
+    let read = timeout(LINK_CONNECT_MAX, caller.reader.read(&mut [0])).await;
+    assert_eq!(read.expect("the caller was left waiting").unwrap(), 0);
 }
 
 #[tokio::test]

@@ -132,6 +132,14 @@ impl Rig {
         *self = Self::around(anchor, network, self.settings.clone()).await;
     }
 
+    /// Hands over to nobody, and returns a call to the port for links that came in the meantime.
+    pub async fn hand_over_while_called(&self) -> Socket {
+        let frozen = self.handover.freeze().await;
+        let caller = self.network.connect(&self.link_address).await.unwrap();
+        drop(frozen.commit());
+        caller
+    }
+
     async fn around(anchor: Anchor, network: Arc<dyn Network>, settings: AnchorSettings) -> Self {
         let (mut control, handover) = (network.listen(ANY_PORT).await.unwrap(), anchor.handover());
         let address = anchor.url().strip_prefix("ws://").unwrap().to_owned();
