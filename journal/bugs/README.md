@@ -42,8 +42,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [A program that had moved to an executor which its anchor had never heard of was not brought back](program-moves-to-an-executor-unknown-to-its-anchor.md)
 - [A full fleet evicts itself](a-full-fleet-evicts-itself.md), which is open
 - [A lender's broken connection was called a corrupt checkpoint](a-lost-lender-was-called-corruption.md)
-- [A lab goes on asking about checkpoints after its clock has stopped](a-lab-asks-on-after-its-clock-has-stopped.md), which is open
-- [An anchor never finishes a fleet's handshakes](an-anchor-never-finishes-a-fleets-handshakes.md), which is open
+- [A lab goes on asking about checkpoints after its clock has stopped](a-lab-asks-on-after-its-clock-has-stopped.md)
+- [The lab excused a refused first connection in every run](the-lab-excused-a-refused-first-connection.md)
+- [An anchor never finishes a fleet's handshakes](an-anchor-never-finishes-a-fleets-handshakes.md)
 - [A fleet's redials kept the metadata nodes from serving anybody](redials-keep-the-metadata-nodes-busy.md)
 - [Redials of the metadata store used up a machine's local ports](redials-use-up-the-local-ports.md)
 - [`up --replace` gave the wrong reason for failing](replace-gives-the-wrong-reason.md)

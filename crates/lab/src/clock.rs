@@ -29,6 +29,10 @@ impl Clock {
         Self { end }
     }
 
+    pub fn is_running(&self) -> bool {
+        Instant::now() < self.end && !STOPPED.load(Ordering::Relaxed)
+    }
+
     /// Sleeps for `time`, or until the clock stops. Returns whether it is still running.
     pub fn rest(&self, time: Duration) -> bool {
         let until = self.end.min(Instant::now() + time);

@@ -93,6 +93,9 @@ pub struct Options {
     /// Leave the programs on the cluster afterwards
     #[arg(long, requires = "api")]
     pub keep_programs: bool,
+    /// Do not ask which harnesses have stored a checkpoint. That takes a call for each, and many labs' calls would load the leader
+    #[arg(long, requires = "api")]
+    pub never_settle: bool,
 }
 
 impl Default for Options {
@@ -116,6 +119,7 @@ impl Default for Options {
             coarse_timer: false,
             outside_tls: false,
             keep_programs: false,
+            never_settle: false,
         }
     }
 }
@@ -302,7 +306,15 @@ impl Load {
     /// Ends the conversations, has each harness verify its heap, and fails on any broken promise.
     pub fn finish(self) -> Result<Counts> {
         self.wind_down()?;
-        self.check().map(|()| self.counts())
+        self.check()?;
+        let counts = self.counts();
+        ensure!(self.unexpected_refusals() == 0, "{} first connections got a 503", counts.refusals);
+        Ok(counts)
+    }
+
+    /// They break no promise, so the run goes on. But a cluster that has room must make none.
+    pub(crate) fn unexpected_refusals(&self) -> u64 {
+        if self.observer.workload.starts_overload { 0 } else { self.counts().refusals }
     }
 
     pub(crate) fn wind_down(&self) -> Result<()> {

@@ -46,7 +46,7 @@ pub fn run(workload: Workload, target: Target, options: &Options) -> Result<Repo
     match target {
         Target::Native(cpus) => {
             let load = Load::start_natively(workload, options.lang.unwrap_or_default(), cpus)?;
-            Run { load: &load, client: None, cluster: None, empty_mb: None }.play("native")
+            Run { load: &load, client: None, cluster: None, empty_mb: None }.play("native", options)
         }
         Target::Local(builder) => {
             let cluster = builder.shape(workload.cluster).outside_tls(options.outside_tls).up()?;
@@ -56,7 +56,7 @@ pub fn run(workload: Workload, target: Target, options: &Options) -> Result<Repo
             let run =
                 Run { load: &load, client: Some(&cluster), cluster: Some(&cluster), empty_mb };
             let hostiles = options.hostile.then(|| Hostiles::start(&cluster)).transpose()?;
-            let report = run.play(stores)?;
+            let report = run.play(stores, options)?;
             hostiles.filter(|_| report.passed).map(Hostiles::finish).transpose()?;
             if report.passed {
                 cluster.down();
@@ -66,7 +66,7 @@ pub fn run(workload: Workload, target: Target, options: &Options) -> Result<Repo
         Target::Remote(client) => {
             let load = Load::start_with(&client, workload, options)?;
             let report = Run { load: &load, client: Some(&client), cluster: None, empty_mb: None }
-                .play("remote")?;
+                .play("remote", options)?;
             // After a failure, the programs are evidence.
             if report.passed
                 && !options.keep_programs
@@ -97,7 +97,7 @@ struct Measured {
 }
 
 impl Run<'_> {
-    fn play(&self, target: &'static str) -> Result<Report> {
+    fn play(&self, target: &'static str, options: &Options) -> Result<Report> {
         let observer = &self.load.observer;
         let journal_before = self.journal_bytes();
         let began = observer.meter.lock().began();
@@ -109,7 +109,9 @@ impl Run<'_> {
         let (measured, played) = std::thread::scope(|scope| {
             let faults = scope.spawn(|| self.play_faults(began));
             scope.spawn(|| self.watch_sleepers(&clock));
-            scope.spawn(|| settling = self.watch_settling(&clock));
+            if !options.never_settle {
+                scope.spawn(|| settling = self.watch_settling(&clock));
+            }
             scope.spawn(|| revoked_replays = self.watch_remote_revocations(began_unix_s, &clock));
             (self.measure(&clock), faults.join().expect("a fault panicked"))
         });
@@ -129,7 +131,9 @@ impl Run<'_> {
             }
             (None, None) => Vec::new(),
         });
+        let unexpected_refusals = self.load.unexpected_refusals();
         let passed = violations.is_empty()
+            && unexpected_refusals == 0
             && unfinished.is_none()
             && revoked_replays.is_empty()
             && !played.iter().any(|fault| fault.is_fatal);
@@ -144,6 +148,7 @@ impl Run<'_> {
             violations,
             revoked_replays,
             unfinished,
+            unexpected_refusals,
             checked: self.load.counts(),
             unbroken_share: self.load.counts().unbroken_share(),
             journal_bytes_per_event: journal_bytes

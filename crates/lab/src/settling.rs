@@ -35,22 +35,13 @@ struct Layer {
 }
 
 /// Returns when the clock stops, with nothing if the run never settled.
-///
-/// It asks about one harness until that has its checkpoint, and then about the next, so that the
-/// controller gets about one question a second.
 pub fn watch(client: &Client, load: &Load, clock: &Clock) -> Option<Settling> {
     let client = client.clone().with_limit(ASK_LIMIT);
     let mut compressed_bytes = 0;
     for (harness, name) in load.programs().iter().enumerate() {
         let least_bytes = load.observer.workload.heap_kb(harness) * 1024 / COMPRESSION_MAX;
-        compressed_bytes += loop {
-            let layers = latest(&client, name).map(|it| it.layers).unwrap_or_default();
-            let sizes = || layers.iter().map(|layer| layer.bytes);
-            match sizes().max() {
-                Some(largest) if sizes().sum::<u64>() >= least_bytes => break largest,
-                _ => clock.rest(ASK_EVERY).then_some(())?,
-            }
-        };
+        let ask = || latest(&client, name).map(|it| it.layers).unwrap_or_default();
+        compressed_bytes += largest_layer_once_stored(least_bytes, clock, ask)?;
     }
     let at = Instant::now();
     load.observer.meter.lock().handle_settled();
@@ -69,6 +60,23 @@ pub fn watch(client: &Client, load: &Load, clock: &Clock) -> Option<Settling> {
     }
 }
 
+/// Asks once a second until a harness's checkpoint has `least_bytes`, or the clock stops.
+fn largest_layer_once_stored(
+    least_bytes: u64,
+    clock: &Clock,
+    mut ask: impl FnMut() -> Vec<Layer>,
+) -> Option<u64> {
+    while clock.is_running() {
+        let layers = ask();
+        let sizes = || layers.iter().map(|layer| layer.bytes);
+        match sizes().max() {
+            Some(largest) if sizes().sum::<u64>() >= least_bytes => return Some(largest),
+            _ => clock.rest(ASK_EVERY).then_some(())?,
+        }
+    }
+    None
+}
+
 /// Native processes have no checkpoints, so the second half of their run counts as settled.
 pub fn wait_for_half_time(load: &Load, clock: &Clock) -> Option<Settling> {
     clock.rest(Duration::from_secs_f64(load.observer.workload.duration_s / 2.0)).then(|| {
@@ -82,4 +90,17 @@ fn latest(client: &Client, program: &str) -> Result<Checkpoint> {
         serde_json::from_str(&client.cli(&["inspect", program, "--json"])?)?;
     Checkpoint::deserialize(&inspection["history"]["latest"]["checkpoint"])
         .context("cannot read the output of `inspect`")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_asked_once_the_clock_has_stopped_though_every_answer_would_be_yes() {
+        let stored = || vec![Layer { bytes: 7 }, Layer { bytes: 3 }];
+        let running = Clock::until(Instant::now() + Duration::from_hours(1));
+        assert_eq!(largest_layer_once_stored(10, &running, stored), Some(7));
+        assert_eq!(largest_layer_once_stored(10, &Clock::until(Instant::now()), stored), None);
+    }
 }

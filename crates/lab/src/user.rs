@@ -101,6 +101,9 @@ impl User {
                 self.observer.judge(self.harness, |history| {
                     history.handle_refusal(anchor, refusal.status().as_u16(), &text, Instant::now())
                 });
+                if !self.observed().history().has_greeted() {
+                    sleep(retry_after(refusal.headers())).await;
+                }
             }
             // Tests rely on where a user starts, and a harness may take long to build its heap.
             if connected.is_err() && !self.observed().history().has_greeted() {
@@ -330,6 +333,11 @@ impl Connection {
         };
         _ = rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO));
     }
+}
+
+fn retry_after(headers: &http::HeaderMap) -> Duration {
+    let seconds = headers.get(http::header::RETRY_AFTER).and_then(|it| it.to_str().ok());
+    Duration::from_secs(seconds.and_then(|it| it.parse().ok()).unwrap_or(0))
 }
 
 pub async fn connect(url: impl IntoClientRequest) -> tungstenite::Result<Socket> {

@@ -81,6 +81,10 @@ pub struct Workload {
     /// nothing excuses a broken turn.
     #[serde(default)]
     pub model_resumes: bool,
+    /// The harnesses are meant to overload their executors while they build their heaps. Otherwise a user who is
+    /// refused for lack of room fails the run.
+    #[serde(default)]
+    pub starts_overload: bool,
     /// The harness's `GOGC`: how far garbage may grow its heap, in percent. Go's default is 100.
     pub garbage_percent: Option<u32>,
     /// The cluster to start, unless one is running already.
@@ -199,6 +203,7 @@ impl Workload {
             vanish_share: 0.0,
             socket_life_ms: None,
             model_resumes: false,
+            starts_overload: false,
             garbage_percent: None,
             cluster: Shape { executors: 2, racks: 2, anchors: 2, zones: None },
             faults: Vec::new(),

@@ -273,11 +273,20 @@ impl History {
     }
 
     /// An anchor has answered the request for a WebSocket with an error.
-    pub fn handle_refusal(&self, anchor: &str, status: u16, text: &str, now: Instant) -> Verdict {
+    pub fn handle_refusal(
+        &mut self,
+        anchor: &str,
+        status: u16,
+        text: &str,
+        now: Instant,
+    ) -> Verdict {
+        // Whether the run was meant to be overloaded is judged at its end.
+        if status == 503 && !self.has_greeted() && text.contains(NO_ROOM) {
+            self.counts.refusals += 1;
+            return Ok(None);
+        }
         let death = self.expected_deaths.iter().find(|(name, _)| name == anchor);
         let is_excused = self.rules.anchors_may_die
-            // Harnesses that all build their heaps at once may overload an executor.
-            || !self.has_greeted() && text.contains(NO_ROOM)
             || death.is_some_and(|(_, by)| now <= *by + WIND_DOWN || text.contains(UNREGISTERED));
         require!(status == 503 && is_excused, Reset, "{anchor} refused a user: {status} {text}");
         Ok(None)

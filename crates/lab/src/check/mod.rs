@@ -140,6 +140,8 @@ pub struct Counts {
     pub reconnects: u64,
     /// Lost connections that the harness saw end with an error.
     pub guest_errors: u64,
+    /// Times that a harness's first connection was refused for lack of room, and was tried again.
+    pub refusals: u64,
 }
 
 impl Counts {
@@ -167,6 +169,7 @@ impl std::iter::Sum for Counts {
             tool_drops: a.tool_drops + b.tool_drops,
             reconnects: a.reconnects + b.reconnects,
             guest_errors: a.guest_errors + b.guest_errors,
+            refusals: a.refusals + b.refusals,
         })
     }
 }

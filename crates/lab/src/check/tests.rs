@@ -234,9 +234,12 @@ fn a_failed_turn_is_a_reset_unless_its_own_anchor_died() {
 }
 
 #[test]
-fn overload_excuses_a_refusal_only_until_the_harness_has_greeted_its_user() {
-    let (play, text) = (Play::new(), "there is no room for another turn just now");
-    History::default().handle_refusal("anchor-0", 503, text, play.now).unwrap();
+fn a_refusal_for_lack_of_room_is_counted_before_the_first_greeting_and_a_breach_after_it() {
+    let (mut play, text) = (Play::new(), "there is no room for another turn just now");
+    let mut new = History::default();
+    new.handle_refusal("anchor-0", 503, text, play.now).unwrap();
+    assert_eq!(new.counts.refusals, 1);
+    assert_breach(new.handle_refusal("anchor-0", 503, "", play.now), Breach::Reset);
     assert_breach(play.history.handle_refusal("anchor-0", 503, text, play.now), Breach::Reset);
 }
 

@@ -27,6 +27,8 @@ pub struct Report {
     pub(crate) revoked_replays: BTreeSet<Revocation>,
     /// Why the harnesses' heaps could not be verified at the end, which fails the run.
     pub(crate) unfinished: Option<String>,
+    /// First connections that got a 503, unless the workload is meant to overload. Any of them fails the run.
+    pub(crate) unexpected_refusals: u64,
     /// How much was checked.
     pub checked: Counts,
     pub(crate) unbroken_share: Option<f64>,

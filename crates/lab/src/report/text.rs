@@ -48,6 +48,11 @@ impl Display for Report {
         for revocation in &self.revoked_replays {
             writeln!(f, "no fault explains why {revocation}")?;
         }
+        if checked.refusals > 0 {
+            let verdict =
+                if self.unexpected_refusals > 0 { ", WHICH NO OVERLOAD EXCUSES" } else { "" };
+            writeln!(f, "{} first connections got a 503{verdict}", checked.refusals)?;
+        }
         if let Some(why) = &self.unfinished {
             writeln!(f, "the run did not finish: {why}")?;
         }
