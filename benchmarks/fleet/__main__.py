@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import hops
+import leader
 import machine
 import sampler
 import watch
@@ -134,6 +135,7 @@ def main():
             watch.watch(Kit(), args.logs)
         case "record":
             hops.record(Kit(), args.host, args.logs)
+            leader.record(Kit(), args.host, args.logs)
             sampler.record(args.host, args.logs, args.disks)
 
 

@@ -14,7 +14,8 @@ STOLEN = 20
 def merge(seconds: Iterable[Any], key: str) -> Counter[int]:
     counts: Counter[int] = Counter()
     for second in seconds:
-        counts.update({int(step): count for step, count in second.get(key, {}).items()})
+        for step, count in second.get(key, {}).items():
+            counts[int(step)] += count
     return counts
 
 
@@ -78,6 +79,8 @@ def describe(run: Any, start: float, end: float) -> Iterator[str]:
     rate = sum(sum(it["events"] for it in seconds) / len(seconds) for seconds in by_lab if seconds)
     seconds = [it for own in by_lab for it in own]
     yield f"  {rate:,.0f} events/s; ms: {summary(merge(seconds, 'counts'))}"
+    if each := sorted(percentile_ms(merge(it, "counts"), 0.99) for it in by_lab if sum(one["events"] for one in it)):
+        yield f"  p99 by lab: the best {each[0]:.0f}, the median {statistics.median(each):.0f}, the worst {each[-1]:.0f}"
     if late := merge(seconds, "late_counts"):
         yield f"  of that, the model was late by: {summary(late)}"
     yield from describe_hops(run, start, end)

@@ -16,6 +16,7 @@ NODE_ROLES = ["metadata", "journal", "store", "controller", "anchor", "executor"
 ROLES = [*NODE_ROLES, "lab", "watch"]
 REPEATABLE_ROLES = ["journal", "store", "anchor", "executor"]
 LAB_RUNS_FOR_S = 86_400
+CONTROLLER_METRICS_PORT = 9400
 ANCHOR_METRICS_PORT = 9500
 SCRIPTS = Path(__file__).resolve().parent
 
@@ -161,10 +162,10 @@ class Kit:
         except (OSError, HTTPException):
             return ""
 
-    def owners(self) -> dict[str, str]:
-        """Each program's executor, if there is an answer. `ps` would list every anchor's URL too."""
-        answers = (self.get(f"{api}/v1/programs?urls=false") for api in self.api().split(","))
-        return {program["name"]: program["executor"] for program in json.loads(next(filter(None, answers), "[]"))}
+    def programs(self) -> list[dict]:
+        """All of them, if there is an answer. `ps` would list every anchor's URL too."""
+        answers = (self.get(f"{api}/v1/programs?urls=false&usage=true", 10) for api in self.api().split(","))
+        return json.loads(next(filter(None, answers), "[]"))
 
     def node_command(self, host, role, index, directory):
         at = host.interface()
@@ -173,7 +174,7 @@ class Kit:
             "journal": ["--listen", f"{at}:{3181 + index}"],
             "store": ["--listen", f"{at}:{9000 + index}"],
             "controller": ["--listen", f"{at}:7000", "--control-listen", f"{at}:7001"]
-            + ["--secrets-key-file", self.path / "secrets.key"],
+            + ["--secrets-key-file", self.path / "secrets.key", "--metrics-listen", f"{at}:{CONTROLLER_METRICS_PORT}"],
             # Users are on the anchor's own machine, and come without TLS. Its other ports keep theirs.
             "anchor": ["--listen", f"{at}:{8000 + 2 * index}", "--link-listen", f"{at}:{8001 + 2 * index}", "--insecure"]
             + ["--metrics-listen", f"{at}:{ANCHOR_METRICS_PORT + index}"],
@@ -204,5 +205,5 @@ class Kit:
             "--advertise": host.name,
         }
         command = [self.path / "driftwood-lab", "run", folder / "workload.json", *packed[name]]
-        command += ["--json", "--no-faults", "--coarse-timer", "--keep-programs"]
+        command += ["--json", "--no-faults", "--coarse-timer", "--keep-programs", "--never-settle"]
         return command + [word for flag in flags.items() for word in flag]

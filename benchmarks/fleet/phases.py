@@ -10,6 +10,7 @@ from itertools import pairwise
 from typing import Any
 
 import delays
+import leader
 import stacks
 from sampler import COLUMNS, CPU
 from watch import VITALS
@@ -20,6 +21,7 @@ PACE_SETTLES_S = 10
 FAULT_S = 15
 SHOWN_CORES_MIN = 0.02
 LAST_SHOWN = 3
+STEP_S = 10
 
 
 @dataclass
@@ -39,11 +41,9 @@ def first_phases(run: Any) -> Iterator[Phase]:
     host_of = run.lab_hosts
     loading = min((at for at, _ in run.noted("loading")), default=run.began)
     yield Phase("starts, by lab", loading, {host_of[app]: it["began_unix_s"] for app, it in run.labs.items()})
-    stored = {
-        host_of[app]: it["began_unix_s"] + it["settled"]["from_s"] if it["settled"] else math.inf
-        for app, it in run.labs.items()
-    }
-    yield Phase("first checkpoints, by lab", loading, stored)
+    yield Phase("first checkpoints, by program", loading, run.checkpoints_after(0))
+    paced_at = min((at for at, _ in run.noted("pace") if at > run.began), default=run.began)
+    yield Phase("a checkpoint under load, by program", paced_at, run.checkpoints_after(paced_at))
     yield Phase("first standbys, by program", loading, standbys_ready(run, run.began - FAULT_S, run.ended))
 
 
@@ -111,11 +111,13 @@ def describe_vitals(run: Any, start: float, end: float) -> Iterator[str]:
 
 def totals(lines: Iterable[Any], start: float, end: float) -> Counter[str]:
     """The sampler's columns, added up over a stretch."""
-    found: Counter[str] = Counter()
-    for line in lines:
-        for index, tenth in enumerate(line["tenths"]):
-            if start < line["at"] - (9 - index) / 10 <= end + 0.1:
-                found.update(dict(zip(COLUMNS, tenth, strict=True)))
+    tenths = [
+        tenth
+        for line in lines
+        for index, tenth in enumerate(line["tenths"])
+        if start < line["at"] - (9 - index) / 10 <= end + 0.1
+    ]
+    found = Counter(dict(zip(COLUMNS, map(sum, zip(*tenths, strict=True)), strict=False)))
     found["all"] = max(1, sum(found[it] for it in CPU))
     found["busy"] = found["all"] - found["idle"] - found["iowait"] - found["steal"]
     return found
@@ -181,7 +183,7 @@ def describe_last(run: Any, phase: Phase) -> Iterator[str]:
     for name in sorted(phase.finished, key=phase.finished.__getitem__)[-LAST_SHOWN:]:
         if name in host_of:
             end = min(phase.finished[name], run.ended)
-            own = totals((it for it in run.machines if it["host"] == host_of[name]), phase.began, end)
+            own = totals(run.by_host[host_of[name]], phase.began, end)
             shares = ", ".join(f"{it} {own[it] / own['all']:.0%}" for it in ["busy", "iowait", "steal"])
             yield f"  late: {name} at {phase.finished[name] - phase.began:.2f} s, whose machine had {shares}"
 
@@ -197,11 +199,28 @@ def describe_phase(run: Any, phase: Phase) -> Iterator[str]:
         yield f"{head}, for {end - start:.0f} s"
     yield from delays.describe(run, start, end)
     yield from describe_vitals(run, start, end)
+    yield from leader.describe(run, start, end)
     yield from describe_machines(run, start, end)
+
+
+def describe_course(run: Any) -> Iterator[str]:
+    yield f"Every {STEP_S} s: delays in ms, the worst wait that began then, moves, and the executors' median and highest load"
+    moved = [it["at_ms"] / 1000 for _, it in run.noted("event") if ": moved " in it["text"]]
+    worst: dict[int, float] = defaultdict(float)
+    for wait in run.waits:
+        step = int((wait.began - run.began) // STEP_S)
+        worst[step] = max(worst[step], wait.ms)
+    demand, supply = (list(VITALS).index(it) for it in ["demand", "supply"])
+    for step in range(int(run.ended - run.began) // STEP_S):
+        start, end = (run.began + it * STEP_S for it in [step, step + 1])
+        vitals = [it for at, all_ in run.noted("vitals") if start <= at < end for it in all_.values()]
+        loads = [it[demand] / max(1, it[supply]) for it in vitals] or [math.nan]
+        cells = f"worst {worst[step]:.0f}; {sum(start <= it < end for it in moved)} moves; load {statistics.median(loads):.2f}, {max(loads):.2f}"
+        yield f"{step * STEP_S:5} s{next(delays.describe(run, start, end))}; {cells}"
 
 
 def describe(run: Any, faults: list[Any]) -> list[Iterator[str]]:
     found = [*first_phases(run), *calm_phases(run, faults)]
     for fault, next_at in zip(faults, [*(it.at for it in faults[1:]), run.ended], strict=False):
         found += [it for it in fault_phases(run, fault, next_at) if it.finished]
-    return [describe_phase(run, it) for it in sorted(found, key=lambda it: it.began)]
+    return [describe_course(run), *(describe_phase(run, it) for it in sorted(found, key=lambda it: it.began))]

@@ -1,18 +1,25 @@
 """One report over the logs of all machines."""
 
+import gc
 import json
+import math
+import multiprocessing
 import statistics
-from collections import namedtuple
+from collections import defaultdict, namedtuple
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import phases
 
 FIRST_S, FOLLOWED_S = 10, 120
+STALL_BEGINS_WITHIN_S = 2
 # A fault's time is taken from the controller, if it last heard of a victim this close to the time given.
 TIME_KNOWN_WITHIN_S = 15
 # The lab lists no shorter waits.
 LISTED_MS = 100
 CALM_MIN_S = 10
+LISTED_WITHIN_S = 20
+SECTIONS_AT_ONCE = 6
 STEPS = ["fetch", "load", "read", "replay", "attach", "ahead"]
 KEYS = ["busy", "iowait", "steal"]
 
@@ -45,6 +52,10 @@ class Run:
         if not self.labs:
             raise SystemExit("error: there is no lab's report\n  help: run `finish` on the labs' machines first")
         self.machines = list(lines(find("machine.jsonl")))
+        self.by_host = defaultdict(list)
+        for line in self.machines:
+            self.by_host[line["host"]].append(line)
+        self.leaders = sorted(lines(find("leader.jsonl")), key=lambda it: it["at"])
         self.lab_hosts = {f"lab{index}": host for index, host in enumerate(kit.having("lab"))}
         self.hops = list(lines(find("hops.jsonl")))
         self.stacks = list(lines(find("stacks.jsonl")))
@@ -77,6 +88,15 @@ class Run:
 
     def owners(self, at):
         return {name: owner for noted, changed in self.noted("owners") if noted <= at for name, owner in changed.items()}
+
+    def checkpoints_after(self, start: float) -> dict[str, float]:
+        """When each program was first seen with a checkpoint that the last listing before `start` did not show."""
+        found = {f"{app}-{index}": math.inf for app, lab in self.labs.items() for index in range(lab["programs"])}
+        later = [it for it in self.noted("stored") if it[0] > start]
+        # The first listing after that may show checkpoints from before it.
+        for at, sizes in reversed(later[1:] if start and later and later[0][0] < start + LISTED_WITHIN_S else later):
+            found |= {name: at for name, size in sizes.items() if size and name in found}
+        return found
 
     def worst(self, start, end, is_counted=lambda program: True, under_way=False):
         """Of the waits that began in a stretch, and if so asked of those that were under way at its start."""
@@ -121,7 +141,7 @@ class Run:
 
 
 def peak(lines, key):
-    return max(statistics.mean(it[key] for it in lines[at : at + 5]) for at in range(max(1, len(lines) - 4)))
+    return max(statistics.fmean(it[key] for it in lines[at : at + 5]) for at in range(max(1, len(lines) - 4)))
 
 
 def describe_failover(failover):
@@ -146,6 +166,13 @@ def describe_fault(run, fault, next_at):
     for who, is_counted in [("victims", victims.__contains__), ("bystanders", lambda it: it not in victims)]:
         yield f"  {who:10}  first {FIRST_S} s: {run.worst(fault.at, first, is_counted, under_way=True)}"
         yield f"  {'':10}  to {end - fault.at:.0f} s:   {run.worst(first, end, is_counted)}"
+    longest = dict.fromkeys(victims, 0)
+    for wait in run.waits:
+        if wait.program in victims and fault.at <= wait.began + wait.ms / 1000 and wait.began < fault.at + STALL_BEGINS_WITHIN_S:
+            longest[wait.program] = max(longest[wait.program], wait.ms)
+    if stalls := sorted(longest.values()):
+        shares = ", ".join(f"{it:.0%} {stalls[math.ceil(it * len(stalls)) - 1]}" for it in [0.5, 0.9, 0.99, 1])
+        yield f"  victims' stalls that began by {STALL_BEGINS_WITHIN_S} s, ms: {shares}"
     yield from (f"  {line}" for failover in fault.failovers for line in describe_failover(failover))
     yield f"  every program had a standby again {run.protected_again(fault, next_at)}"
     yield f"  first {FIRST_S} s: {run.strain(fault.at, first)}; later: {run.strain(first, end)}"
@@ -153,8 +180,7 @@ def describe_fault(run, fault, next_at):
 
 def describe_rest(run, faults):
     """The time that is no fault's: first checkpoints, levelling and calm."""
-    settled = [lab["began_unix_s"] + (lab["settled"] or {}).get("from_s", 0) for lab in run.labs.values()]
-    named = [(run.began, max(settled), "first checkpoints")]
+    named = [(run.began, min(max(run.checkpoints_after(0).values()), run.ended), "first checkpoints")]
     named += [(it["from"], at, f"levelling, {it['moves']} moves") for at, it in run.noted("levelled") if it["moves"]]
     taken = sorted([(start, end) for start, end, _ in named] + [(it.at - 1, it.at + FOLLOWED_S) for it in faults])
     calm_from = run.began
@@ -172,9 +198,9 @@ def describe_rest(run, faults):
 def describe_machines(run):
     yield f"{'':16}busy, %: mean peak  steal: mean peak  least free, MB: memory, disks"
     for host in run.kit.hosts:
-        own = [it for it in run.machines if it["host"] == host.name and run.began <= it["at"] <= run.ended]
+        own = [it for it in run.by_host[host.name] if run.began <= it["at"] <= run.ended]
         if own:
-            busy, steal = (f"{statistics.mean(it[key] for it in own):5.0f}{peak(own, key):5.0f}" for key in ["busy", "steal"])
+            busy, steal = (f"{statistics.fmean(it[key] for it in own):5.0f}{peak(own, key):5.0f}" for key in ["busy", "steal"])
             disks = " ".join(f"{min(free):6}" for free in zip(*(it["disk_free_mb"] for it in own)))
             memory = min(it["free_mb"] for it in own)
             yield f"{host.name:24}{busy}{'':8}{steal}{memory:24} {disks}  {','.join(host.roles)}"
@@ -184,7 +210,7 @@ def describe_labs(run):
     for app, lab in run.labs.items():
         lateness, verdict = lab["lab_lateness"], "no promise broken" if lab["passed"] else "FAILED"
         yield (
-            f"{app}: {lab['programs']} harnesses, {verdict}{'' if lab['settled'] else ', NEVER SETTLED'}; "
+            f"{app}: {lab['programs']} harnesses, {verdict}, {lab['checked']['refusals']} first connections refused; "
             f"the lab took {lab['lab']['cpu_us_per_event']:.0f} µs an event, "
             f"and was late by {lateness['p99_ms']:.1f} ms at p99 and {lateness['max_ms']:.0f} at worst"
         )
@@ -194,17 +220,28 @@ def describe_labs(run):
         yield f"{missing} LABS LEFT NO REPORT"
 
 
+# Each is worked out as it is read, which takes seconds for a large fleet. So forked processes share that work.
+sections: list[Iterable[str]] = []
+
+
+def text_of(section: int) -> str:
+    return "\n".join(sections[section])
+
+
 def report(kit, directories, faults_text):
     """Returns whether every promise was kept."""
+    # Millions of objects are read and none is freed, so collections would only walk them again and again.
+    gc.disable()
     run = Run(kit, directories)
     faults = sorted(run.read_faults(faults_text), key=lambda it: it.at)
-    sections = [describe_labs(run)]
-    sections += [describe_fault(run, *pair) for pair in zip(faults, [it.at for it in faults[1:]] + [run.ended])]
+    sections.append(describe_labs(run))
+    sections.extend(describe_fault(run, *pair) for pair in zip(faults, [it.at for it in faults[1:]] + [run.ended]))
     for failover in run.failovers:
         at = failover["last_heard_at_ms"] / 1000
         if at < run.ended:
             sections.append([f"{at - run.began:.1f} s: NO FAULT EXPLAINS that {failover['executor']} {failover['text']}"])
-    sections += [describe_rest(run, faults), describe_machines(run), *phases.describe(run, faults)]
+    sections.extend([describe_rest(run, faults), describe_machines(run), *phases.describe(run, faults)])
     print(f"Times count from {run.began:.0f}, when every lab was running.\n")
-    print("\n\n".join("\n".join(section) for section in sections))
+    with multiprocessing.get_context("fork").Pool(SECTIONS_AT_ONCE) as pool:
+        print("\n\n".join(pool.map(text_of, range(len(sections)), chunksize=1)))
     return len(run.labs) == len(kit.having("lab")) and all(lab["passed"] for lab in run.labs.values())

@@ -31,7 +31,7 @@ def note(logs, kind, value):
 
 
 def watch(kit, logs):
-    """Notes every change to the problems in `status`, to owners and to events, and the executors' counters, for ever."""
+    """Notes every change to the problems in `status`, to owners, to what programs have stored and to events, and the executors' counters, for ever."""
     threading.Thread(target=watch_owners, args=(kit, logs), daemon=True).start()
     problems, events = None, {}
     for second in itertools.count():
@@ -52,10 +52,16 @@ def watch(kit, logs):
 
 def watch_owners(kit: Kit, logs: Path) -> None:
     owners: dict[str, str] = {}
+    sizes: dict[str, int] = {}
     while True:
-        if changed := dict(kit.owners().items() - owners.items()):
+        programs = kit.programs()
+        if changed := dict({it["name"]: it["executor"] for it in programs}.items() - owners.items()):
             note(logs, "owners", changed)
             owners |= changed
+        # A program's size in the store changes when it has stored a checkpoint.
+        if changed := dict({it["name"]: it["usage"]["storage_bytes"] for it in programs}.items() - sizes.items()):
+            note(logs, "stored", changed)
+            sizes |= changed
         time.sleep(max(LIST_EVERY_S, len(owners) / LISTED_PER_S))
 
 
@@ -83,8 +89,8 @@ def level(kit, logs, rack, programs):
         if time.time() > deadline:
             raise SystemExit(f"error: only {len(held)} executors are up")
         time.sleep(1)
-    for program, owner in kit.owners().items():
-        held.get(owner, []).append(program)
+    for program in kit.programs():
+        held.get(program["executor"], []).append(program["name"])
 
     inside = [name for host in kit.hosts if host.rack == rack for name in host.nodes("executor")]
     outside = [name for name in held if name not in inside]
