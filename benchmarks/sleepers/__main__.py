@@ -27,9 +27,10 @@ from .causes import complaints
 from .counter import deploy
 from .loopback import Loopback, LoopbackCluster
 from .measurements import Run
-from .releases import time_rollbacks, time_rollout
+from .releases import time_rollbacks, time_rollout, try_canaries
 
 RACKS = 15
+RELEASES = {"rollout": time_rollout, "rollbacks": time_rollbacks, "canaries": try_canaries}
 COUNTS = {
     "programs": (100_000, "how many there are in all"),
     "awake": (2_700, "how many have a user during the losses"),
@@ -70,8 +71,8 @@ def parse() -> argparse.Namespace:
     )
     parser.add_argument(
         "--release",
-        choices=["rollout", "rollbacks"],
-        help="instead of the other measurements: upgrade all through the leader's loss, or undo two bad releases",
+        choices=RELEASES,
+        help="instead of the other measurements: upgrade all through the leader's loss, undo two bad releases, or try canaries",
     )
     parser.add_argument(
         "--burst",
@@ -103,7 +104,7 @@ async def measure(run: Run) -> None:
     if run.args.grow:
         await run.grow()
     if run.args.release:
-        return await (time_rollout if run.args.release == "rollout" else time_rollbacks)(run)
+        return await RELEASES[run.args.release](run)
     if run.args.burst:
         return await time_burst(run)
     await run.time_views()

@@ -41,18 +41,21 @@ class Api:
         self.host, self.token = host, token
         self.idle: list[Connection] = []
 
+    async def try_once(self, path: str, body: object = None) -> tuple[int, bytes]:
+        headers = f"Authorization: Bearer {self.token}\r\n"
+        connection = self.idle.pop() if self.idle else Connection(self.host, 7000, headers)
+        answer = await connection.call(f"/v1/{path}", json.dumps(body) if body else "")
+        self.idle.append(connection)
+        return answer
+
     async def fetch(self, path: str, body: object = None) -> bytes:
         """Tries again until it is answered with success."""
         deadline, answer = time.time() + PATIENCE_S, b""
         while time.time() < deadline:
-            headers = f"Authorization: Bearer {self.token}\r\n"
-            connection = self.idle.pop() if self.idle else Connection(self.host, 7000, headers)
             try:
-                text = json.dumps(body) if body else ""
-                status, answer = await connection.call(f"/v1/{path}", text)
+                status, answer = await self.try_once(path, body)
             except (OSError, EOFError):
                 continue
-            self.idle.append(connection)
             if status == 200:
                 return answer
             await asyncio.sleep(0.2)

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 from namespaces import Cluster
@@ -18,9 +19,9 @@ def deploy(cluster: Cluster) -> None:
     deploy_release(cluster)
 
 
-def deploy_release(cluster: Cluster, app: str = "counter", **env: str) -> None:
+def deploy_release(cluster: Cluster, app: str = "counter", flags: Sequence[str] = (), **env: str) -> None:
     """The same module. Another environment makes it new code."""
     lines = [f'name = "{app}"', 'module = "counter.wasm"', *(f'env.{k} = "{env[k]}"' for k in env)]
     manifest = cluster.work / "app.toml"
     manifest.write_text("\n".join(lines))
-    subprocess.run([cluster.binary, "deploy", manifest], env=cluster.env, check=True)
+    subprocess.run([cluster.binary, "deploy", manifest, *flags], env=cluster.env, check=True)

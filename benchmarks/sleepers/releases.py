@@ -19,6 +19,7 @@ BYSTANDERS = 50
 BYSTANDERS_ASK_EVERY_S = 0.2
 # How many programs are asked for their counts before and after the rollout.
 SAMPLE = 1_000
+CANARIES = 5
 
 
 async def command(run: Run, *words: str) -> Any:
@@ -80,15 +81,43 @@ async def time_rollout(run: Run) -> None:
     await each(User.visit, sample, 32)
 
 
+async def send_bad_request(user: User) -> None:
+    with contextlib.suppress(OSError, EOFError):
+        await user.connection.call(f"{user.path}bad")
+    user.connection.close()
+
+
+async def try_canaries(run: Run) -> None:
+    """In each round a tenth of the users, drawn afresh, send the request that fatal code dies of.
+
+    First the canary is fatal and the rest are not. Then both are, so the canary is no worse.
+    """
+    users = [run.user(f"p{n}") for n in range(run.args.programs)]
+    for standard in "sound", "fatal":
+        await asyncio.to_thread(deploy_release, run.cluster, RELEASE=standard)
+        await command(run, "upgrade", "--app", "counter")
+        verdicts = []
+        for attempt in range(CANARIES):
+            await asyncio.to_thread(
+                deploy_release, run.cluster, flags=["--canary", "5%"], RELEASE="fatal", ATTEMPT=str(attempt)
+            )
+            await each(send_bad_request, random.sample(users, len(users) // 10), 32)
+            await asyncio.sleep(1)
+            failures = (await run.api.ask("apps/counter/rollout"))["failures"]
+            status, _ = await run.api.try_once("apps/counter/promote", {"force": False})
+            verdict = {200: "passed", 409: "refused"}[status]
+            verdicts.append(f"{verdict} {failures['new']}:{failures['rest']}")
+            await command(run, "rollback", "counter", "--keep-state")
+            # A rollback brings back only those that have failed on the canary's code.
+            for it in await run.api.ask("programs?limit=1000&state=failed"):
+                if "-left-" not in it["name"]:
+                    await command(run, "rewind", it["name"])
+        run.report(f"fatal canaries beside {standard} code, with each side's failures: {', '.join(verdicts)}")
+
+
 async def time_rollbacks(run: Run) -> None:
     """Each user checks that its program's count goes on from where it was."""
     users = [run.user(f"p{n}") for n in range(run.args.programs)]
-
-    async def send_bad_request(user: User) -> None:
-        with contextlib.suppress(OSError, EOFError):
-            await user.connection.call(f"{user.path}bad")
-        user.connection.close()
-
     for release, flag in ("fatal", "--keep-state"), ("forgetful", "--rewind"):
         await each(User.visit, users, 32)
         await asyncio.to_thread(deploy_release, run.cluster, RELEASE=release)
@@ -96,10 +125,11 @@ async def time_rollbacks(run: Run) -> None:
         if release == "fatal":
             await each(User.visit, users, 32)
         await each(send_bad_request, users, 32)
-        began = time.time()
-        report = await command(run, "rollback", "counter", flag)
+        with (cpu := CpuMeter(run.cluster)):
+            report = await command(run, "rollback", "counter", flag)
         run.report(
-            f"`rollback {flag}` of a {release} release: {time.time() - began:.0f} s for "
-            f"{report['rewound']} programs, which have left {report['turns_left_behind']} turns behind"
+            f"`rollback {flag}` of a {release} release: {cpu.seconds:.0f} s for "
+            f"{report['rewound']} programs, which have left {report['turns_left_behind']} turns behind; "
+            f"CPU ms {cpu.ms_for_each(len(users))}"
         )
         await each(User.visit, users, 32)

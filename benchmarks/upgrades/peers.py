@@ -33,14 +33,15 @@ async def serve_model(reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 
 
 class User:
-    """Has one socket for life, and never reconnects."""
+    """Never reconnects by itself."""
 
     def __init__(self, name: str) -> None:
         self.name, self.conversation = name, list[str]()
+        self.url = ""
         self.socket: Any = None
 
-    async def connect(self, url: str) -> None:
-        self.socket = await connect(url, ping_interval=None, open_timeout=300, proxy=None)
+    async def connect(self) -> None:
+        self.socket = await connect(self.url, ping_interval=None, open_timeout=300, proxy=None)
 
     async def ask(self, question: str) -> None:
         self.conversation.append(f"{question} I am {self.name}.")
@@ -53,7 +54,7 @@ class User:
     async def check_answer(self, code: str) -> None:
         """`code` is what the agent ends its turn with."""
         text = ""
-        while (event := json.loads(await self.socket.recv()))["kind"] == "text":
+        while (event := json.loads(await self.socket.recv()))["kind"] in ("text", "history"):
             text += event["text"]
         expected = "".join(answer_to(self.conversation))
         if (text, event["kind"], event["text"]) != (expected, "done", code):
