@@ -562,5 +562,6 @@ The independent reviews that found these were made by models.
 - [A replaced anchor refused a call to a child](a-replaced-anchor-refused-a-call-to-a-child.md)
 - [A deploy closed the way back](a-deploy-closed-the-way-back.md)
 - [A rollout counted seven programs of six](a-rollout-counted-seven-of-six.md)
+- [State that an upgrade did not see](state-that-an-upgrade-did-not-see.md)
 - [The way back from an upgrade passed for a leak](the-way-back-from-an-upgrade-passed-for-a-leak.md)
 - [Eviction zeroed a page after an eager restore](eviction-zeroed-a-page-after-an-eager-restore.md)
