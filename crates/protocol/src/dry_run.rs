@@ -172,14 +172,23 @@ impl Section {
     /// Adds what another program of the same app needs. A set of sockets is empty, and so could be carried,
     /// in a program that has no user. An object has no part to keep in one that has had no turn.
     pub fn merge(&mut self, other: Self) {
+        // One program may need both, as for the variable `agent` and what is in the file of that name.
+        let both = |it: &Self| {
+            Vec::from_iter(it.drop.iter().filter(|name| it.keeps_within(name)).cloned())
+        };
+        let needs_both = [both(self), both(&other)].concat();
         let lists = [&mut self.keep, &mut self.drop, &mut self.restart];
         for (ours, theirs) in lists.into_iter().zip([other.keep, other.drop, other.restart]) {
             let lacking = Vec::from_iter(theirs.into_iter().filter(|it| !ours.contains(it)));
             ours.extend(lacking);
         }
         self.keep.retain(|it| !self.drop.contains(it));
-        let has_kept_part = |name| self.keep.iter().any(|it| it.starts_with(&format!("{name}.")));
-        self.drop = Vec::from_iter(self.drop.iter().filter(|it| !has_kept_part(*it)).cloned());
+        let stays = |it: &&String| !self.keeps_within(it) || needs_both.contains(it);
+        self.drop = Vec::from_iter(self.drop.iter().filter(stays).cloned());
+    }
+
+    fn keeps_within(&self, name: &str) -> bool {
+        self.keep.iter().any(|it| it.starts_with(&format!("{name}.")))
     }
 }
 
@@ -249,6 +258,9 @@ mod tests {
             first.merge(second);
             assert_eq!(first, used);
         }
+        let mut beside_its_file = section(&["agent.messages"], &["agent"]);
+        beside_its_file.merge(beside_its_file.clone());
+        assert_eq!(beside_its_file.drop, ["agent"]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 // Names the project's own async functions and timers in a bundle. An upgrade waits for those that are pending.
 
-import { childrenOf, moduleOf } from "./variables.js";
+import { childrenOf } from "./closures.js";
+import { moduleOf } from "./variables.js";
 
 /** @typedef {Record<string, any>} Node */
 /** @typedef {{ start: number, end: number, module: string }} Stretch */

@@ -1,11 +1,14 @@
-// Has each of the project's own files tell guest/carry/ its top-level names, so that an upgrade can reach them.
+// Has each of the project's own files tell guest/carry/ its top-level names and the locals of its closures, so that an upgrade can reach them.
 
 import { realpathSync } from "node:fs";
 import { readFile } from "node:fs/promises";
-import { extname, relative } from "node:path";
+import { basename, extname, relative } from "node:path";
 
+import { decode } from "@jridgewell/sourcemap-codec";
 import { parse } from "acorn";
 import { transform } from "esbuild";
+
+import { capturedLocals, childrenOf, namesIn } from "./closures.js";
 
 /** @typedef {Record<string, any>} Node */
 
@@ -33,20 +36,24 @@ export const ownVariables = (main) => ({
     bundler.onLoad({ filter: OWN_SCRIPT, namespace: "file" }, async ({ path }) => {
       const source = (await readFile(path, "utf8")).replace(/^\ufeff/, "").replace(/^#!/, "//");
       const loader = extname(path).replace(/^\.[cm]?/, "");
+      const module = moduleOf(from(path), from(realpathSync(main)));
       // If it cannot be read, the bundler will say why. Should that succeed, upgrades are refused.
-      const names = await describe(source, loader).catch(() => "null");
-      const module = JSON.stringify(moduleOf(from(path), from(realpathSync(main))));
+      const { names, text } = await describe(source, loader, module, path).catch(() => ({ names: "null", text: source }));
       // It comes first, since a top level may never end, and adds no line, so stacks still match the file.
-      return { contents: `__driftwood.declare(${module}, ${source.includes("/.driftwood/")}, ${names});${source}`, loader };
+      return { contents: `__driftwood.declare(${JSON.stringify(module)}, ${source.includes("/.driftwood/")}, ${names});${text}`, loader };
     });
   },
 });
 
-/** The text of an array of guest/carry/names.js's `Declaration`s. @param {string} source @param {string} loader */
-async function describe(source, loader) {
+/**
+ * The text of an array of guest/carry/names.js's `Declaration`s, and the source with what declares its locals.
+ * @param {string} source @param {string} loader @param {string} module @param {string} path
+ */
+async function describe(source, loader, module, path) {
   const tsconfigRaw = { compilerOptions: { experimentalDecorators: true, useDefineForClassFields: true } };
-  const { code } = await transform(source, { loader, tsconfigRaw, logLevel: "silent" });
-  const { body } = parse(code, { ecmaVersion: "latest", sourceType: "module", allowReturnOutsideFunction: true });
+  const { code, map } = await transform(source, { loader, tsconfigRaw, logLevel: "silent", sourcemap: true });
+  const tree = parse(code, { ecmaVersion: "latest", sourceType: "module", allowReturnOutsideFunction: true, locations: true });
+  const { body } = tree;
   /** @type {Node[]} */
   const statements = body.map((/** @type {Node} */ it) => it.declaration ?? it);
   const functions = new Set(statements.filter((it) => it.type === "FunctionDeclaration").map((it) => it.id?.name));
@@ -63,11 +70,47 @@ async function describe(source, loader) {
   }
   // Lowering adds helpers, which the file itself does not have.
   const words = new Set(source.match(/[\p{ID_Continue}$]+/gu));
-  const entries = [...found].filter(([name]) => words.has(name)).map(([name, facts]) => {
-    const setter = facts.kind === "let" ? `, set(__value) { ${name} = __value }` : "";
-    return `{ facts: ${JSON.stringify(JSON.stringify({ name, ...facts }))}, get() { return ${name} }${setter} }`;
+  const entries = [...found].filter(([name]) => words.has(name)).map(([name, facts]) => declaration(name, name, facts));
+  for (const name of globalsIn(tree)) entries.push(declaration(name, name, { kind: "let", isGlobal: true }));
+  let text = withLocals(source, tree, decode(JSON.parse(map).mappings), module);
+  const exported = body.find((/** @type {Node} */ it) => it.type === "ExportDefaultDeclaration")?.declaration;
+  // Only an import can name that value.
+  if (module && /^(Array|Object|New|Call)Expression$/.test(exported?.type)) {
+    entries.push(declaration("default", "__ownDefault", { kind: "const" }));
+    text += `\nimport __ownDefault from ${JSON.stringify(`./${basename(path)}`)};`;
+  }
+  return { names: `[${entries.join(", ")}]`, text };
+}
+
+/** @param {string} name @param {string} place How the code reaches it. @param {Node} facts */
+function declaration(name, place, facts) {
+  const setter = facts.kind === "let" ? `, set(__value) { ${place} = __value }` : "";
+  return `{ facts: ${JSON.stringify(JSON.stringify({ name, ...facts }))}, get() { return ${place} }${setter} }`;
+}
+
+/** The properties of the global object to which the file assigns anything but a function. @param {Node} tree @returns {Set<string>} */
+function globalsIn(tree) {
+  const assignments = [...nodesIn(tree, () => true)].filter((it) => it.type === "AssignmentExpression" && !/Function|Class/.test(it.right.type));
+  const targets = assignments.map((it) => it.left).filter((it) => /^global(This)?$/.test(it.object?.name) && !it.computed);
+  return new Set(targets.map((it) => `globalThis.${it.property.name}`));
+}
+
+/**
+ * Each captured local is declared if its block runs while the program starts. The tree is that of the code without its types.
+ * @param {string} source @param {Node} tree @param {number[][][]} lines Its decoded source map. @param {string} module
+ */
+function withLocals(source, tree, lines, module) {
+  const lineStarts = [0, ...Array.from(source.matchAll(/\r\n|[\r\n\u2028\u2029]/g), (it) => it.index + it[0].length)];
+  const insertions = capturedLocals(tree).flatMap(({ name, path, kind, init, at }) => {
+    const [, , line, column] = lines[at.loc.start.line - 1]?.findLast((it) => it[0] <= at.loc.start.column) ?? [];
+    const [start, facts] = [lineStarts[line] + column, describeVariable(name, kind, init, new Set(), "")];
+    // What lowering has added is not in the source.
+    if (line === undefined || !source.startsWith(at.kind ?? "{", start) || !/^(let|const)$/.test(facts.kind)) return [];
+    const text = `;__driftwood.isStarting && __driftwood.declareLocal(${JSON.stringify(module)}, ${declaration([...path, name].join("."), name, facts)});`;
+    return [{ offset: at.kind ? start : start + 1, text }];
   });
-  return `[${entries.join(", ")}]`;
+  insertions.sort((a, b) => b.offset - a.offset);
+  return insertions.reduce((whole, { offset, text }) => whole.slice(0, offset) + text + whole.slice(offset), source);
 }
 
 /** @param {string} name @param {string} kind @param {Node?} init @param {Set<string>} functions @param {string} source @returns {Node} */
@@ -88,21 +131,11 @@ function declarationsIn(statement) {
   return [...nodesIn(statement, (it) => !/Function|Class/.test(it.type))].filter((it) => it.kind === "var");
 }
 
-/** @param {Node} pattern @returns {string[]} */
-function namesIn(pattern) {
-  if (pattern.type === "Identifier") return [pattern.name];
-  const parts = pattern.properties ?? pattern.elements ?? [pattern.left ?? pattern.argument ?? pattern.value];
-  return parts.filter(Boolean).flatMap(namesIn);
-}
-
 /** @param {Node} node @param {(node: Node) => boolean} enters @returns {Generator<Node>} */
 function* nodesIn(node, enters) {
   yield node;
   if (enters(node)) for (const child of childrenOf(node)) yield* nodesIn(child, enters);
 }
-
-/** @param {Node} node @returns {Node[]} */
-export const childrenOf = (node) => Object.values(node).flat().filter((it) => typeof it?.type === "string");
 
 /** What a class gives its instances, and what it keeps itself. @param {Node?} node @returns {Node} */
 function shapeOf(node) {

@@ -57,7 +57,9 @@ export class Connection {
     const accept = () => {
       const handle = ingress.accept();
       task = when({ tag: "acceptable" }, accept);
-      if (handle !== undefined) callback(new Connection(handle));
+      if (handle === undefined) return;
+      __driftwood.isStarting = false;
+      callback(new Connection(handle));
     };
     let task = when({ tag: "acceptable" }, accept);
     return () => cancelTask(task);

@@ -135,6 +135,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "build/aws.js"),
     file!("js", "build/builtins.js"),
     file!("js", "build/calls.js"),
+    file!("js", "build/closures.js"),
     file!("js", "build/collation.js"),
     file!("js", "build/collector.js"),
     file!("js", "build/engine.js"),

@@ -6,7 +6,7 @@
 
 import { concat } from "../bytes.js";
 import { isWithin, Names } from "./names.js";
-import { canCarry, CannotCarry, CONTAINERS, isEmpty, kindOf, Packer, partsOf } from "./packing.js";
+import { canCarry, CannotCarry, CONTAINERS, hidesState, isEmpty, kindOf, Packer, partsOf } from "./packing.js";
 import { findPending } from "./pending.js";
 import { Pouring } from "./pouring.js";
 
@@ -32,11 +32,11 @@ const listed = (names, joint) => names.map((it) => `\`${it}\``).join(joint);
 /** A dry run goes on after a refusal, so that it finds them all. @param {Plan} plan @returns {Answer} */
 export function give(plan) {
   const names = new Names();
-  const refused = new Map(Object.entries(names.unreachable));
+  const isDropped = (/** @type {string} */ name) => plan.drop.some((it) => names.covers(it, name));
+  const refused = new Map(Object.entries(names.unreachable).filter(([name]) => !isDropped(name) || plan.keep.some((it) => isWithin(it.old, name))));
   const { kept, fresh } = findKept(plan, names, refused);
   const { variables, constants } = names.variables();
-  const isKept = (/** @type {string} */ name) => [...kept.values()].some((it) => isWithin(it.name, name));
-  const isDropped = (/** @type {string} */ name) => plan.drop.some((it) => isWithin(name, it));
+  const isKept = (/** @type {string} */ name) => [...kept.values()].some((it) => isWithin(it.name, name) && isWithin(name, it.variable));
   const unlisted = [...variables].filter(([name]) => !isKept(name) && !isDropped(name) && !refused.has(name));
   const absent = fresh.length > 0 ? `, and the old code has no ${listed(fresh, " or ")}` : "";
   for (const [name] of unlisted) refused.set(name, `is in neither \`keep\` nor \`drop\`${absent}`);
@@ -73,7 +73,8 @@ export function take(plan, state) {
   const [names, refused, places] = [new Names(), new Map(), new Map()];
   for (const kept of plan.keep) {
     const place = (plan.is_reversed ? [kept.new, kept.old] : [kept.new]).map((it) => names.find(it)).find(isPlace);
-    if (place) places.set(kept.new, place);
+    if (place && Object.hasOwn(names.unreachable, place.variable)) refused.set(kept.new, names.unreachable[place.variable]);
+    else if (place) places.set(kept.new, place);
     else if (variables.some((it) => it.name === kept.new) || !plan.is_reversed) refused.set(kept.new, "is in `keep`, but the new code has no such variable, or has not loaded its module");
   }
   for (const [old, renamed] of Object.entries(contents.beside)) {
@@ -148,7 +149,7 @@ function leftBeside(kept, names, isDropped) {
     const rest = old.slice(variable.length);
     const renamed = name.endsWith(rest) ? name.slice(0, -rest.length) : variable;
     const parts = rest ? partsOf(variable, names.all.get(variable).get(), seen, names) : [];
-    for (const path of parts) if (!isDropped(path)) beside[path] = renamed + path.slice(variable.length);
+    for (const path of parts) if (!isDropped(path) && ![...kept.values()].some((it) => it.name === path)) beside[path] = renamed + path.slice(variable.length);
   }
   return beside;
 }
@@ -157,5 +158,6 @@ function leftBeside(kept, names, isDropped) {
 function survey(name, value, seen, names) {
   const can_carry = canCarry(value, names);
   const whole = can_carry || CONTAINERS.includes(kindOf(value, names)) ? null : value;
-  return { can_carry, parts: partsOf(name, whole, seen, names), empty_parts: partsOf(name, whole, new Set(), names, true) };
+  // Whatever cannot be carried in both codes is proposed for `drop`. This is proposed for `keep`, where it refuses.
+  return { can_carry: can_carry || hidesState(value, names), parts: partsOf(name, whole, seen, names), empty_parts: partsOf(name, whole, new Set(), names, true) };
 }

@@ -1,10 +1,10 @@
-// The project's top-level names, as build/variables.js has each file declare them.
+// The project's top-level names and the locals of its start, as build/variables.js has each file declare them.
 
 /**
  * @typedef {{ isThereAtOnce?: boolean, written?: string }} Field `written` is its first value as JSON, if the text has all of that.
  * @typedef {{ facts: string, get(): any, set?(value: unknown): void }} Declaration
  * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, written?: string, get(): any, set?(value: unknown): void,
- *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean }} Name
+ *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean, isGlobal?: boolean }} Name
  * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
  */
 
@@ -18,6 +18,20 @@ export let servesState = false;
 __driftwood.declare = (module, hasRoutes, declarations) => {
   modules.push([module, declarations]);
   servesState ||= hasRoutes;
+};
+
+/** How often each local has been declared. A second time refuses as well as any more would. @type {Map<string, number>} */
+const localCounts = new Map();
+
+// The start ends with the first connection. A closure that is made later belongs to a socket, a pending function or a variable.
+__driftwood.isStarting = true;
+
+/** @param {string} module @param {Declaration} declaration */
+__driftwood.declareLocal = (module, declaration) => {
+  const key = module + declaration.facts;
+  const count = (localCounts.get(key) ?? 0) + 1;
+  localCounts.set(key, count);
+  if (count <= 2) modules.push([module, [declaration]]);
 };
 
 /** @type {(path: string, outer: string) => boolean} */
@@ -39,9 +53,13 @@ export class Names {
       if (!declarations) this.unreachable[module || "main"] = "is a module whose variables the build could not list";
       for (const { facts, get, set } of declarations ?? []) {
         const name = { ...JSON.parse(facts), get, set };
-        name.name = module ? `${module}.${name.name}` : name.name;
-        if (this.all.has(name.name)) this.unreachable[name.name] = "is declared in two files that have the same name";
+        name.name = module && !name.isGlobal ? `${module}.${name.name}` : name.name;
         try {
+          const isConstant = name.kind === "const" && (typeof get() === "function" || isFixed(get(), new Set()));
+          if (this.all.has(name.name) && !name.isGlobal) {
+            if (isConstant) continue;
+            this.unreachable[name.name] = "is the name of several variables, in two files or in a function that has run twice, so it can only be in `drop`";
+          }
           if (typeof get() === "function" && name.kind !== "let" && !name.isMade) this.code.set(get(), name);
           this.all.set(name.name, name);
         } catch {
@@ -69,12 +87,18 @@ export class Names {
     return place;
   }
 
+  /** A variable does not stand for the file of the same name, as `agent` might for agent.ts. @param {string} entry @param {string} path */
+  covers(entry, path) {
+    const [outer, place] = [this.all.get(entry), this.find(path)];
+    return isWithin(path, entry) && (!outer || outer.kind === "module" || (typeof place === "object" ? place.variable : place) === entry);
+  }
+
   /** All that may be state, and the names of the constants. */
   variables() {
     /** @type {Map<string, any>} */
     const variables = new Map();
     const constants = [];
-    for (const { name, kind, get, isMade, written, statics, hidesState } of this.all.values()) {
+    for (const { name, kind, get, isMade, written, statics, hidesState, isGlobal } of this.all.values()) {
       const value = get();
       if (kind === "module") continue;
       if (kind === "code") {
@@ -84,7 +108,8 @@ export class Names {
           const first = statics?.[key]?.written;
           if (first === undefined ? typeof held !== "function" && !(isObject(held) && isFixed(held, new Set())) : jsonOf(held) !== first) variables.set(`${name}.${key}`, held);
         }
-      } else if (kind === "let" || (typeof value === "function" && isMade)) variables.set(name, value);
+      } else if (isGlobal && typeof value === "function") continue;
+      else if (kind === "let" || (typeof value === "function" && isMade)) variables.set(name, value);
       else if (typeof value === "function") continue;
       else if (isFixed(value, new Set()) || (written !== undefined && jsonOf(value) === written)) constants.push(name);
       else variables.set(name, value);

@@ -138,11 +138,20 @@ export function canCarry(value, names) {
   }
 }
 
+/** Whether it is of a class of the project's, whose state is private or in a built-in base. @param {any} value @param {Names} names */
+export function hidesState(value, names) {
+  const isOwn = isObject(value) && names.code.has(Object.getPrototypeOf(value)?.constructor);
+  let hasPrivate = false;
+  for (let it = isOwn && Object.getPrototypeOf(value); it; it = Object.getPrototypeOf(it)) hasPrivate ||= names.code.get(it.constructor)?.hasPrivate;
+  return Boolean(hasPrivate) || (isOwn && [Map, Set, Array].some((it) => value instanceof it));
+}
+
 /** @param {any} value */
-export const isEmpty = (value) => value === undefined || value === null || (isObject(value) && (value.size ?? Object.keys(value).length) === 0);
+export const isEmpty = (value) => !value || (isObject(value) && (value.size ?? Object.keys(value).length) === 0);
 
 /**
- * The paths of the containers in an object that hold something and could be carried, or else of the empty ones.
+ * The paths in an object that may be state and hold something, or else the empty ones. Those are its containers, and in
+ * one of the project's own also its scalars. An array counts even if it cannot be carried, as with a library's messages.
  * @param {string} name @param {unknown} value @param {Set<unknown>} seen @param {Names} names
  */
 export function partsOf(name, value, seen, names, areEmpty = false) {
@@ -154,13 +163,20 @@ export function partsOf(name, value, seen, names, areEmpty = false) {
     level = [];
     for (const [path, holder] of holders) {
       for (const [key, { value: member }] of ArrayBuffer.isView(holder) ? [] : membersOf(holder)) {
-        if (typeof key !== "string" || !/^[\p{L}_$][\p{L}\p{N}_$]*$/u.test(key) || key === "prototype" || !isObject(member) || seen.has(member)) continue;
+        if (typeof key !== "string" || !/^[\p{L}_$][\p{L}\p{N}_$]*$/u.test(key) || key === "prototype" || (isObject(member) && seen.has(member))) continue;
+        if (!isObject(member)) {
+          if (kindOf(holder, names) && typeof member !== "function" && isEmpty(member) === areEmpty) parts.push(`${path}.${key}`);
+          continue;
+        }
         seen.add(member);
         if (CONTAINERS.includes(kindOf(member, names))) {
-          if (areEmpty ? isEmpty(member) : !isEmpty(member) && canCarry(member, names)) parts.push(`${path}.${key}`);
+          if (areEmpty ? isEmpty(member) : !isEmpty(member) && (isListOfObjects(member) || canCarry(member, names))) parts.push(`${path}.${key}`);
         } else if (!key.startsWith("_")) level.push([`${path}.${key}`, member]);
       }
     }
   }
   return parts;
 }
+
+/** @param {unknown} value */
+const isListOfObjects = (value) => Array.isArray(value) && value.every(isObject);

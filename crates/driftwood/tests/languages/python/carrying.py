@@ -235,6 +235,26 @@ def a_frameworks_state_is_reached_by_dotted_paths_of_which_none_is_forgotten():
     carried(code, lives=lives, **both)
 
 
+def a_scalar_beside_a_kept_part_is_not_forgotten() -> None:
+    code = """
+        import threading
+        class Agent:
+            def __init__(self):
+                self.lock, self.messages, self.summary, self.model = threading.Lock(), [], "", "m"
+        agent = Agent()
+    """
+    lives = "agent.messages.append(1); agent.summary = 'so far'"
+    stopped(409, ["`agent.summary`"], code, lives=lives, keep=["agent.messages"])
+    carried(code, lives=lives, keep=["agent.messages", "agent.summary"], check="assert agent.summary == 'so far'")
+
+
+def a_variable_does_not_stand_for_the_module_of_the_same_name() -> None:
+    files = {"main.py": "from agent import Agent\nagent = Agent()", "agent.py": "messages = []\nclass Agent: pass"}
+    stopped(409, ["`agent.messages`"], files, drop=["agent"])
+    stopped(409, ["`agent`"], files, keep=["agent.messages"])
+    carried(files, keep=["agent.messages"], drop=["agent"])
+
+
 def the_projects_objects_keep_their_fields_or_refuse():
     code = """
         from dataclasses import dataclass, field

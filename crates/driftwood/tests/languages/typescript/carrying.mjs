@@ -24,6 +24,7 @@ const [side, plan] = process.argv.slice(2);
 // The SDK's timers say whether they are pending.
 Object.defineProperty(Object.getPrototypeOf(setTimeout(() => {})), "isPending", { get() { return !this._destroyed } });
 await import("./bundle.mjs");
+__driftwood.isStarting = false;
 if (side === "old") await globalThis.lives();
 const [status, body] = side === "old" ? give(JSON.parse(plan)) : take(JSON.parse(plan), new Uint8Array(readFileSync(0)));
 if (side === "new" && status === 200) await globalThis.check();
@@ -116,7 +117,7 @@ const TESTS = {
     };
     const lives = "LOG.push(1); Store.items.push(1); cache.set(1, 2); bump()";
     const found = await upgrade(files, { lives, is_dry_run: true });
-    const variables = ["LOG", "Store.items", "c", "lib.state.cache", "lib.state.last", "old.notes", "recall", "turns"];
+    const variables = ["LOG", "Store.items", "c", "lib.state.cache", "lib.state.last", "make.seen", "old.notes", "recall", "turns"];
     assert.deepEqual(Object.keys(found.refused).sort(), variables);
     assert.deepEqual(found.constants.sort(), ["TOOLS", "WORDS", "a", "fixed", "lib.state.limit", "model"]);
     const check = "assert.deepEqual([LOG, Store.items, cache.get(1), bump()], [[1], [1], 2, 1])";
@@ -135,6 +136,64 @@ const TESTS = {
     const check = "assert.deepEqual([Memory.instance instanceof Memory, Memory.store.items, handler.seen, tool.calls], [true, [1], [2], 1])";
     await carried(code, { lives, keep, drop: ["Secretive"], check });
     await stopped(409, ["`Secretive`", "private"], code, { lives, keep: [...keep, "Secretive"] });
+  },
+
+  async "the locals that closures keep from the start are variables too"() {
+    const files = {
+      "main.ts": `import { createAgent } from "./agent.ts";
+        const agent = createAgent(), factory = (log: string[] = []) => { return { log: () => log } }, logger = factory();
+        async function main(): Promise<void> { const port = 80; const conversation: string[] = []
+          let turns = 0
+          const [unseen, once] = [[], []]; [1].forEach((it) => once.push(it));
+          globalThis.say = (unseen: string) => [conversation.push(unseen), ++turns, port];
+        }
+        await main();
+        if (agent) { const notes = new Set(); globalThis.note = (it) => notes.add(it).size }
+        function later() { const transient = []; return () => transient }`,
+      "agent.ts": "export function createAgent() {\r\n/* é😀 */ const messages = []; return { ask: (it) => messages.push(it) } }",
+    };
+    const lives = "say('a'); agent.ask('b'); note(1); logger.log().push('c'); later()";
+    const [keep, drop] = [["agent.createAgent.messages", "factory.log", "main.conversation", "main.turns", "notes"], ["agent", "logger"]];
+    const found = await upgrade(files, { lives, is_dry_run: true });
+    assert.deepEqual(Object.keys(found.refused).sort(), [...keep, ...drop].sort());
+    await stopped(409, ["`agent.createAgent.messages`"], files, { lives, keep: keep.slice(1), drop });
+    await stopped(409, ["`agent`"], files, { lives, keep, drop: ["logger"] });
+    await carried(files, { lives, keep, drop, check: "assert.deepEqual([say('d'), agent.ask('e'), note(2), logger.log()], [[2, 2, 80], 2, 2, ['c']])" });
+    await carried(files, { lives, next: "const log = [];", keep: ["log=main.conversation"], drop: [...drop, ...keep], check: "assert.deepEqual(log, ['a'])" });
+
+    const twice = "const counter = () => { let count = 0; return { add: () => ++count } }; const a = counter(), b = counter();";
+    await stopped(409, ["`counter.count`", "twice"], twice, { keep: ["counter.count"], drop: ["a", "b"] });
+    await stopped(409, ["`counter.count`", "twice"], twice.replace("b = counter()", "b = 1"), { next: twice, keep: ["counter.count"], drop: ["a"] });
+    await carried(twice, { drop: ["a", "b", "counter.count"] });
+  },
+
+  async "state in a global or a default export is a variable too"() {
+    const files = {
+      "main.ts": `import store from "./store.ts"; (globalThis as any).cache ??= new Map(); function use() { globalThis.last = "a" }`,
+      "store.ts": "globalThis.cache ??= new Map(); export default { messages: [] as string[] }",
+    };
+    const [lives, keep] = ["store.messages.push('a'); cache.set(1, 2); use()", ["globalThis.cache", "globalThis.last", "store.default"]];
+    assert.deepEqual(Object.keys((await upgrade(files, { lives, is_dry_run: true })).refused).sort(), keep);
+    await carried(files, { lives, keep, check: "assert.deepEqual([store.messages, cache.get(1), last], [['a'], 2, 'a'])" });
+  },
+
+  async "a dry run sees the state in an object that cannot be carried whole"() {
+    const files = {
+      "main.ts": `import { History } from "package";
+        class Secretive { #messages = [] }
+        class Sessions extends Map {}
+        class Agent { client = new AbortController(); messages = []; summary = ""; model = "m" }
+        const secretive = new Secretive(), sessions = new Sessions(), agent = new Agent(), history = new History();`,
+      "node_modules/package/index.js": "class Message {} export class History { messages = []; add() { this.messages.push(new Message()) } }",
+    };
+    const lives = "agent.messages.push(1); agent.summary = 'so far'; history.add()";
+    const { unlisted } = await upgrade(files, { lives, is_dry_run: true });
+    assert.deepEqual([unlisted.secretive.can_carry, unlisted.sessions.can_carry], [true, true], "or they would be proposed for `drop`");
+    assert.deepEqual([unlisted.agent.parts, unlisted.history.parts], [["agent.messages", "agent.summary", "agent.model"], ["history.messages"]]);
+    const drop = ["secretive", "sessions", "history"];
+    await stopped(409, ["`agent.summary`"], files, { lives, keep: ["agent.messages"], drop });
+    await carried(files, { lives, keep: ["agent.messages", "agent.summary"], drop, check: "assert.equal(agent.summary, 'so far')" });
+    await stopped(409, ["`history.messages`", "`Message`"], files, { lives, keep: ["history.messages"], drop: [...drop, "agent"] });
   },
 
   async "an object that cannot be carried refuses by name"() {

@@ -11,7 +11,7 @@ import types
 from typing import Any
 
 from . import suspended
-from .kinds import family_of
+from .kinds import family_of, is_scalar
 from .packing import CannotCarry, Packer, Unpacker, can_be_filled, parts, why_not
 from .pouring import Pouring
 from .project import Place, Project, is_within
@@ -36,12 +36,16 @@ def give(plan: Plan, main: types.ModuleType, other_main: types.ModuleType | None
     project, refused = Project(main), dict[str, str]()
     kept, fresh = _find_kept(plan, project, other_main, refused)
     variables, constants = project.variables()
-    listed = {name for name in [*variables, *constants] if any(is_within(it.name, name) for it in kept.values())}
+    listed = {
+        name
+        for name in [*variables, *constants]
+        if any(is_within(it.name, name) and is_within(name, it.variable) for it in kept.values())
+    }
     dropped = {it.name if isinstance(it := project.find(name), Place) else name for name in plan["drop"]}
     unlisted = {
         name: value
         for name, value in variables.items()
-        if name not in listed and name not in refused and not any(is_within(name, it) for it in dropped)
+        if name not in listed and name not in refused and not any(project.covers(it, name) for it in dropped)
     }
     absent = f", and the old code has no {' or '.join(f'`{it}`' for it in fresh)}" if fresh else ""
     refused |= dict.fromkeys(unlisted, f"is in neither `keep` nor `drop`{absent}")
@@ -123,7 +127,7 @@ def _refusal(refused: dict[str, str]) -> Answer:
 
 
 def _is_empty(value: Any) -> bool:
-    return value is None or bool(family_of(value)) and not value
+    return (is_scalar(value) or bool(family_of(value))) and not value
 
 
 def _find_kept(
@@ -193,7 +197,7 @@ def _left_beside(kept: dict[str, Place], project: Project, dropped: set[str]) ->
             rest = place.name.removeprefix(place.variable)
             renamed = new.removesuffix(rest) if new.endswith(rest) else place.variable
             for path in parts(place.variable, variable.value, seen):
-                if not any(is_within(path, it) for it in dropped):
+                if not any(is_within(path, it) for it in [*dropped, *(it.name for it in kept.values())]):
                     beside[path] = renamed + path.removeprefix(place.variable)
     return beside
 

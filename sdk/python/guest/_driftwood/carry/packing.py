@@ -95,14 +95,23 @@ def why_not(value: object) -> str | None:
 
 
 def parts(name: str, value: object, seen: set[int], are_empty: bool = False) -> Iterator[str]:
-    """The paths of the containers in an object that hold something and could be carried, or else of the empty ones."""
+    """The paths in an object that hold something and could be carried, or else the empty ones.
+
+    Those are its containers, and in one of the project's own also its scalars.
+    """
     level = [(name, value)]
     for _ in range(PART_STEPS_MAX):
         holders, level = level, []
         for path, holder in holders:
             for key, member in (holder if isinstance(holder, dict) else attributes(holder)).items():
                 is_name = isinstance(key, str) and key.isidentifier() and not key.startswith("__")
-                if not is_name or id(member) in seen or is_scalar(member) or is_code(member):
+                if not is_name or is_code(member):
+                    continue
+                if is_scalar(member):
+                    if (type(holder) is dict or is_own(type(holder))) and bool(member) != are_empty:
+                        yield f"{path}.{key}"
+                    continue
+                if id(member) in seen:
                     continue
                 seen.add(id(member))
                 if not family_of(member):

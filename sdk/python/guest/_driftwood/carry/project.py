@@ -121,6 +121,15 @@ class Project:
             place = Place(f"{place.name}.{step}", variable, holder, step, members[step])
         return place
 
+    def covers(self, entry: str, path: str) -> bool:
+        """A variable does not stand for the module of the same name, as `agent` might for agent.py."""
+        if not is_within(path, entry):
+            return False
+        outer, inner = self.find(entry), self.find(path)
+        if not isinstance(outer, Place) or not isinstance(inner, Place) or isinstance(outer.value, types.ModuleType):
+            return True
+        return outer.variable == inner.variable
+
     def origin(self, module: str, name: str) -> tuple[str, str]:
         """Follows `from module import name` through the project."""
         for _ in self.modules:

@@ -1,0 +1,65 @@
+// Finds the locals that an inner function captures. Those may outlive their function, and hold a conversation.
+
+/** @typedef {Record<string, any>} Node */
+/** @typedef {{ name: string, path: string[], kind: string, init?: Node?, at?: Node }} Local `at` declares it, or is the body of which it is a parameter. */
+/** @typedef {{ used: Set<string>, captured: Set<string> }} Free */
+
+/** These have finished with a callback when they return. */
+const CALLS_AT_ONCE = /^(map|flatMap|forEach|filter|find(Last)?(Index)?|some|every|reduce(Right)?|sort|toSorted|replace(All)?|from|Promise)$/;
+
+/** @param {Node} node @returns {Node[]} */
+export const childrenOf = (node) => Object.values(node).flat().filter((it) => typeof it?.type === "string");
+
+/** @param {Node} pattern @returns {string[]} */
+export function namesIn(pattern) {
+  if (pattern.type === "Identifier") return [pattern.name];
+  const parts = pattern.properties ?? pattern.elements ?? [pattern.left ?? pattern.argument ?? pattern.value];
+  return parts.filter(Boolean).flatMap(namesIn);
+}
+
+/** @param {Node} tree @returns {Local[]} */
+export function capturedLocals(tree) {
+  /** @type {Local[]} */
+  const found = [];
+
+  /** @param {Node} node @param {Node} parent @param {string[]} path @param {boolean} isInFunction @returns {Free} */
+  function visit(node, parent, path, isInFunction) {
+    if (node.type === "Identifier") return { used: new Set([node.name]), captured: new Set() };
+    const isFunction = /Function/.test(node.type);
+    if (isFunction || /^Class(Decl|Expr)/.test(node.type)) path = [...path, node.id?.name ?? parent.id?.name ?? parent.key?.name].filter(Boolean);
+    /** @type {Free} */
+    const free = { used: new Set(), captured: new Set() };
+    const label = node.computed ? undefined : (node.property ?? (node.shorthand ? undefined : node.key));
+    for (const child of childrenOf(node).filter((it) => it !== label)) {
+      const { used, captured } = visit(child, node, path, isInFunction || isFunction);
+      for (const name of used) free.used.add(name);
+      for (const name of captured) free.captured.add(name);
+    }
+    for (const local of declaredBy(node, isInFunction)) {
+      if (free.captured.delete(local.name) && local.at) found.push({ ...local, path });
+      free.used.delete(local.name);
+    }
+    const callee = parent.callee?.property ?? parent.callee;
+    const mayOutlive = isFunction ? parent.callee !== node && !CALLS_AT_ONCE.test(callee?.name) : node.type === "ClassBody";
+    return mayOutlive ? { used: free.used, captured: free.used } : free;
+  }
+
+  visit(tree, tree, [], false);
+  return found;
+}
+
+/** A parameter counts only if it has a default. Otherwise it is the caller's. @param {Node} node @param {boolean} isInFunction @returns {Omit<Local, "path">[]} */
+function declaredBy(node, isInFunction) {
+  if (/Function/.test(node.type)) {
+    return node.params.flatMap((/** @type {Node} */ it) => {
+      const at = it.type === "AssignmentPattern" && !node.expression ? node.body : undefined;
+      return namesIn(it).map((name) => ({ name, kind: /^(Array|Object|New)Expression$/.test(it.right?.type) ? "let" : "const", at }));
+    });
+  }
+  if (node.type !== "BlockStatement") return [];
+  // Outside functions, a `var` belongs to the top level.
+  const statements = node.body.filter((/** @type {Node} */ it) => it.type === "VariableDeclaration" && (isInFunction || it.kind !== "var"));
+  return statements.flatMap((/** @type {Node} */ at) =>
+    at.declarations.flatMap((/** @type {Node} */ { id, init }) => namesIn(id).map((name) => ({ name, kind: at.kind, init: id.type === "Identifier" ? init : null, at }))),
+  );
+}
