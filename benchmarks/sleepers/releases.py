@@ -19,7 +19,7 @@ BYSTANDERS = 50
 BYSTANDERS_ASK_EVERY_S = 0.2
 # How many programs are asked for their counts before and after the rollout.
 SAMPLE = 1_000
-CANARIES = 5
+CANARIES = 3
 
 
 async def command(run: Run, *words: str) -> Any:
@@ -109,9 +109,8 @@ async def try_canaries(run: Run) -> None:
             verdicts.append(f"{verdict} {failures['new']}:{failures['rest']}")
             await command(run, "rollback", "counter", "--keep-state")
             # A rollback brings back only those that have failed on the canary's code.
-            for it in await run.api.ask("programs?limit=1000&state=failed"):
-                if "-left-" not in it["name"]:
-                    await command(run, "rewind", it["name"])
+            failed = [it["name"] for it in await command(run, "ps", "--state", "failed")]
+            await each(lambda it: command(run, "rewind", it), [it for it in failed if "-left-" not in it], 16)
         run.report(f"fatal canaries beside {standard} code, with each side's failures: {', '.join(verdicts)}")
 
 
