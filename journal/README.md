@@ -145,7 +145,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The changes in 0.5.0](changes-in-0.5.0.md)
 - Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
 - Later ones: [the seal and slow executors](review-of-the-seal-and-slow-executors.md), [the event's path](review-of-the-event-path.md), [the front door](review-of-the-front-door.md), [the workspace](review-of-the-workspace.md) and [spot machines](review-of-spot-machines.md)
-- [The promise check for 0.4.0](promise-check-for-0.4.0.md), [that for 0.4.1](promise-check-for-0.4.1.md), and [a soak of two hours](a-soak-of-two-hours.md)
+- [The promise check for 0.4.0](promise-check-for-0.4.0.md), [that for 0.4.1](promise-check-for-0.4.1.md), [that for 0.5.0](promise-check-for-0.5.0.md), and [a soak of two hours](a-soak-of-two-hours.md)
 - [Tests that failed now and then](tests-that-failed-now-and-then.md), and [an even load for CI](an-even-load-for-ci.md)
 - [Commands are carried out once](commands-are-carried-out-once.md)
 - [Files as on Linux](files-as-on-linux.md)
