@@ -236,7 +236,7 @@ pub enum Reader {
 
 /// The asker's side of one question. It holds nothing that its `poll` and its `reader` do not, until the answer comes.
 pub struct Reading {
-    /// What to send next. Its number is odd once a replay has diverged.
+    /// What to send next. Its number is odd in the second try.
     pub poll: Poll,
     /// And to whom.
     pub reader: Reader,
@@ -251,6 +251,9 @@ impl Reading {
     }
 
     /// Returns the answer, once that is whole. A replay that diverges is tried on one more executor.
+    ///
+    /// One that misses an object begins again too. A running program's segments are merged and its checkpoints dropped
+    /// while it is read, and the next poll brings the executor the names of what has taken their place.
     pub fn handle_reply(&mut self, from: Boot, reply: Polled) -> Option<Result<Findings, Unread>> {
         self.reader = Reader::Same(from);
         match reply {
@@ -265,6 +268,7 @@ impl Reading {
                         (self.reader, self.poll.reading) =
                             (Reader::Not(from), self.poll.reading | 1);
                     }
+                    Err(Unread::Lost(_)) if self.poll.reading & 1 == 0 => self.poll.reading |= 1,
                     answer => return Some(answer),
                 }
             }
@@ -327,6 +331,18 @@ pub enum Unread {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reading_that_misses_an_object_begins_once_more_from_the_present_past() {
+        let lost = Err(Unread::Lost("the checkpoint store has no such segment".into()));
+        let reply = Polled::Piece { piece: Encoded(Findings::encode(&lost)), is_last: true };
+        let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
+        let first = reading.poll.reading;
+        assert_eq!(reading.handle_reply(Boot(1), reply.clone()), None);
+        assert_eq!((reading.reader, reading.poll.offset), (Reader::Same(Boot(1)), 0));
+        assert_ne!(reading.poll.reading, first, "its executor would repeat the first answer");
+        assert_eq!(reading.handle_reply(Boot(1), reply), Some(lost));
+    }
 
     #[test]
     fn a_reading_that_diverges_is_tried_on_one_other_executor() {
