@@ -29,12 +29,12 @@ from .loopback import Loopback, LoopbackCluster
 from .measurements import Run
 from .releases import time_rollbacks, time_rollout, try_canaries
 
-RACKS = 15
 RELEASES = {"rollout": time_rollout, "rollbacks": time_rollbacks, "canaries": try_canaries}
 COUNTS = {
     "programs": (100_000, "how many there are in all"),
     "awake": (2_700, "how many have a user during the losses"),
-    "executors": (60, f"in {RACKS} racks and three zones"),
+    "executors": (60, "in three zones"),
+    "racks": (15, "how many the executors are dealt over"),
     "cores": (0, "how many each executor may use, or 0 for all"),
     "anchors": (40, "at least two"),
     "wakes": (5_000, "how many small programs are woken, for the rate"),
@@ -90,12 +90,12 @@ def lay_out(args: argparse.Namespace, work: Path) -> Loopback:
     executor = "--memory-mib 65536 --sleep-after-ms 2000"
     executor += " --store-only-after-ms 1000" if args.rest == "store" else ""
     flags = {"m": "--heap-mib 8192", "e": executor}
-    topology = Loopback(counts, RACKS, flags=flags, cores=args.cores)
+    topology = Loopback(counts, args.racks, flags=flags, cores=args.cores)
     topology.flags |= {it: f"--zone z{topology.zone(it)}" for it in topology.names("e")}
     if args.store == "files":
         topology.env["DRIFTWOOD_STORE"] = f"file://{work}/data/store"
     if args.grow:
-        topology.counts |= {"e": RACKS, "a": 2}
+        topology.counts |= {"e": args.racks, "a": 2}
     return topology
 
 
