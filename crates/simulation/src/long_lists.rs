@@ -12,7 +12,7 @@ use crate::world::{Host, chance, now, timeout};
 
 /// A leader that reads one list in each tick takes longer to read one of each than an executor may go unheard.
 const NODES: usize = 80;
-const LISTS_EACH: usize = 50;
+const LISTS_EACH: usize = 250;
 
 pub fn flood(leader: Host, until: Duration) {
     for index in 0..NODES {

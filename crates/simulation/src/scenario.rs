@@ -181,7 +181,7 @@ impl Scenario {
                 Some(2 * MANY_RELAYS + 1)
             }
             Self::LostHolders | Self::QuietLinks | Self::LastCopy(Risk::FreshFork) => Some(5),
-            Self::SecondLoss => Some(6),
+            Self::SecondLoss | Self::Trial(Trial::LongLists { .. }) => Some(6),
             _ => None,
         }
     }

@@ -65,6 +65,13 @@ impl Trial {
             datagrams::drop_all(Duration::MAX);
         }
         sleep(SETTLED_AFTER + chance::millis(0..1_000)).await;
+        let staggers = matches!(self, Self::LongLists { .. });
+        if staggers {
+            // Its timers then differ from the others', so it has no silence to share with them.
+            let mut nemesis = Nemesis::new(operator.cluster.clone());
+            nemesis.inject(Fault::Kill, Host::Executor(0), Duration::from_secs(1));
+            sleep(SETTLED_AFTER).await;
+        }
         let mut seen = living_executors(operator).await;
         if let Self::LongLists { .. } = self {
             let until = now() + LEFTOVERS_EVERY + TROUBLE_LASTS;
@@ -88,7 +95,9 @@ impl Trial {
         }
         // By the leader's own record: a question to it may wait for several of the kernel's turns.
         let events = operator.retry("list events", async |leader| leader.events(0).await).await;
-        if let Some(eviction) = events.iter().find(|event| event.failover.is_some()) {
+        if let Some(eviction) =
+            events.iter().filter(|it| it.failover.is_some()).nth(staggers.into())
+        {
             tally_many("ms until eviction", eviction.at_ms.saturating_sub(millis(began)));
         }
         let evicted = events.iter().filter(|event| event.failover.is_some());
