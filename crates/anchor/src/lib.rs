@@ -55,6 +55,3 @@ pub use pace::paced_runtime;
 pub use reserved::{FilteredTcp, Reserved};
 pub use site::Domain;
 pub use trust::Trust;
-
-#[path = "../../switches.rs"]
-mod switches;

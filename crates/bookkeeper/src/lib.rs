@@ -62,6 +62,3 @@ pub use served::ServedBoots;
 pub use start_tls::transport;
 pub use writer::Writer;
 pub use zookeeper::ZooKeeper;
-
-#[path = "../../switches.rs"]
-mod switches;

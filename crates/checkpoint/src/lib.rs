@@ -39,6 +39,3 @@ pub use object_store;
 pub use space::measure_disk;
 pub use store::read::{Ranges, Stride};
 pub use store::{Error, Store};
-
-#[path = "../../switches.rs"]
-mod switches;

@@ -102,6 +102,6 @@ fn write_slowly(file: &File, bytes: u64) -> io::Result<()> {
 /// Does `work`, and then leaves the disk to others for as long as that took.
 pub(crate) fn throttled<T>(work: impl FnOnce() -> T) -> T {
     let (began, result) = (Instant::now(), work());
-    std::thread::sleep(PAUSE_MAX.min(began.elapsed() * crate::switches::Switch::WriteRests.get().unwrap_or(1) as u32));
+    std::thread::sleep(PAUSE_MAX.min(began.elapsed()));
     result
 }

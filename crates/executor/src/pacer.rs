@@ -85,7 +85,6 @@ impl Pacer {
             self.step_to(now, self.step - 1);
         }
 
-        self.step = crate::switches::Switch::Pace.get().map_or(self.step, |it| it as usize - 1);
         self.company.count(now, PACES[self.step].period.min(USUAL_PERIOD_MAX));
     }
 

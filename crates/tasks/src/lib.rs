@@ -104,13 +104,7 @@ impl Scheduler {
 
     /// Runs one batch of tasks. If the batch was full, wakes a helper and returns true.
     fn work(&self, tasks: &Tasks) -> bool {
-        let early = crate::switches::Switch::BatchTasks.get();
-        let behind = (0..BATCH_TASKS as u64).all(|it| {
-            if Some(it) == early {
-                self.help_needed.notify_one();
-            }
-            tasks.try_tick()
-        });
+        let behind = (0..BATCH_TASKS).all(|_| tasks.try_tick());
         if behind {
             self.help_needed.notify_one();
         }
@@ -209,6 +203,3 @@ mod tests {
         assert!(dropped.await.is_err());
     }
 }
-
-#[path = "../../switches.rs"]
-mod switches;

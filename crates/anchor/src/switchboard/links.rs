@@ -59,7 +59,6 @@ pub struct Link {
     /// Streams whose frames wait for the next tick, and the shortest period that any of them allows.
     pub gathered: Vec<Slot>,
     pub period: Option<Duration>,
-    pub ticks: u64,
     /// Woken once, when there is something to send or the link is closed.
     pub waker: Option<Waker>,
 }

@@ -301,18 +301,14 @@ impl Switchboard {
 
     /// How often the link must tick, if anything waits for that.
     pub fn period(&mut self, link: LinkId) -> Option<Duration> {
-        Some(self.links.get(link)?.period? / crate::switches::Switch::Cohorts.get().unwrap_or(1) as u32)
+        self.links.get(link)?.period
     }
 
     /// Lets go of all that has gathered on the link.
     pub fn handle_tick(&mut self, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
-        let cohorts = crate::switches::Switch::Cohorts.get().unwrap_or(1);
-        link.ticks += 1;
-        let is_due = |it: ProgramId| (it.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % cohorts == link.ticks % cohorts;
-        let due = Vec::from_iter(link.gathered.extract_if(.., |slot| self.streams.get(slot.0).is_none_or(|it| is_due(it.program))));
-        link.period = link.period.filter(|_| !link.gathered.is_empty());
-        for slot in due {
+        link.period = None;
+        for slot in link.gathered.drain(..) {
             // The stream may have ended or moved to another link while it waited.
             if let Some(stream) = self.streams.get_mut(slot.0).filter(|s| s.link == Some(id)) {
                 stream.handle_tick();

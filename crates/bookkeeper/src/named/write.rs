@@ -191,18 +191,6 @@ impl NamedLedgers {
         let write = |index: usize| async move {
             let end = contents.size().min((index + 1) * ENTRY_BYTES);
             let (number, payload) = (index as u64, contents.part(index * ENTRY_BYTES..end).await?);
-            static NEXT: Mutex<Option<tokio::time::Instant>> = Mutex::new(None);
-            static WINDOW: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(12);
-            if let Some(gap_ms) = crate::switches::Switch::UploadGapMs.get() {
-                let at = {
-                    let (mut next, now) = (NEXT.lock(), tokio::time::Instant::now());
-                    let at = next.map_or(now, |it| it.max(now));
-                    *next = Some(at + Duration::from_millis(gap_ms).mul_f64(payload.len() as f64 / ENTRY_BYTES as f64));
-                    at
-                };
-                tokio::time::sleep_until(at).await;
-            }
-            let _permit = WINDOW.acquire_many(crate::switches::Switch::UploadWindow.get().map_or(0, |it| 12 / it as u32)).await;
             let entry = Entry { id: number, confirmed: number, length: end as u64, payload };
             self.client.bookies.restore(&to.address, id, &[entry]).await
         };
