@@ -32,6 +32,8 @@ const WAIT_PER_FACTOR: Duration = Duration::from_millis(2_400);
 const USUAL_WAIT: Duration = Duration::from_millis(20);
 /// A wait is averaged over so many waiting guests at least, so that the last one fades on an idle executor.
 const WAITING_MIN: f64 = 1.0;
+/// So much of a machine's work counts as its executor's, so that one with no programs still has the machine.
+const SYSTEM_CORES: f64 = 0.25;
 /// The journal is short once every commit has taken this long,
 pub const SLOW_COMMIT: Duration = Duration::from_millis(500);
 /// and that has lasted for longer than one hiccup of a disk.
@@ -104,10 +106,19 @@ impl PressureGauge {
         self.rates.used
     }
 
-    /// The cores that no process uses, and that are not needed for the turns that wait.
+    /// Its [share](Self::share) of the cores that no process uses, less what the turns that wait would need.
     pub fn idle_cores(&self) -> f64 {
         let Load { demand_millicores, supply_millicores } = self.pressure().load;
-        self.free_cores().min(supply_millicores.saturating_sub(demand_millicores) as f64 / 1e3)
+        let unneeded = supply_millicores.saturating_sub(demand_millicores) as f64 / 1e3;
+        (self.free_cores() * self.share()).min(unneeded)
+    }
+
+    /// How much of its cores it can count on in a failover, from 0 to 1. Executors that share cores all inherit at
+    /// the same moment, so each counts on as much of the idle ones as it has of the busy ones.
+    pub fn share(&self) -> f64 {
+        let allowed = self.last.map_or(0.0, |(_, it)| it.cpu.allowed_millicores as f64 / 1e3);
+        let own = self.rates.used + SYSTEM_CORES;
+        own / own.max(allowed - self.free_cores())
     }
 
     /// The load, if every process on these cores were counted, and nobody waited.
@@ -289,7 +300,19 @@ mod tests {
             machine.play(Scene { idle, ..alone(1.0, 0.0) }, 10 * SECOND);
             machine.gauge.idle_cores().round()
         };
-        assert_eq!([3.0, 1.0, 0.0].map(idle_cores), [3.0, 1.0, 0.0]);
+        assert_eq!([3.0, 2.0, 0.0].map(idle_cores), [3.0, 1.0, 0.0]);
+    }
+
+    #[test]
+    fn executors_that_share_a_machine_do_not_each_count_all_of_its_idle_cores() {
+        let idle_cores = |executors: f64, used: f64| {
+            let mut machine = Machine::new(SECOND);
+            let idle = 8.0 - executors * used;
+            machine.play(Scene { allowed: 8.0, used, idle, ..Scene::default() }, 10 * SECOND);
+            machine.gauge.idle_cores().round()
+        };
+        assert_eq!([1.0, 2.0, 4.0].map(|it| idle_cores(it, 1.0)), [7.0, 4.0, 1.0]);
+        assert_eq!(idle_cores(1.0, 0.0), 8.0);
     }
 
     #[test]

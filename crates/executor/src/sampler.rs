@@ -103,6 +103,7 @@ impl Sampler {
             ports.admission.with(|it, now| (it.unmet_cores(now), it.shortage(now), it.queue(now)));
         self.reported.set_unmet_cores(unmet);
         ports.restorer.holders.handle_idle_cores(self.reported.idle_cores());
+        ports.restorer.scheduler.handle_share(self.reported.share());
         let pressure = self.reported.pressure();
         (Pressure { shortage: shortage.or(pressure.shortage), ..pressure }, queue)
     }

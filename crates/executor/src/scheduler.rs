@@ -103,12 +103,23 @@ impl Work {
 /// The rule. Requests of one kind start in the order that they were made.
 struct RunQueue {
     cores: usize,
+    /// How much of them restores can count on.
+    share: f64,
     last_number: u64,
     waiting: BTreeSet<(Work, u64)>,
     running: [usize; Work::ALL.len()],
 }
 
 impl RunQueue {
+    fn new(cores: usize) -> Self {
+        let (waiting, running) = Default::default();
+        Self { cores, share: 1.0, last_number: 0, waiting, running }
+    }
+
+    fn has_core_for_restore(&self) -> bool {
+        (self.running[Work::Restore as usize] as f64) < self.cores as f64 * self.share
+    }
+
     fn request(&mut self, work: Work) -> u64 {
         self.last_number += 1;
         self.waiting.insert((work, self.last_number));
@@ -174,9 +185,7 @@ pub struct Ticket {
 
 impl Scheduler {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
-        let (waiting, running) = Default::default();
-        let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
-        let state = Arc::new(Mutex::new((queue, BTreeMap::new())));
+        let state = Arc::new(Mutex::new((RunQueue::new(platform.cores()), BTreeMap::new())));
         let guests = Arc::new(GuestQueue::new(platform.cores()));
         Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform, guests }
     }
@@ -202,9 +211,14 @@ impl Scheduler {
         self.state.lock().0.running[work as usize]
     }
 
+    /// See [`PressureGauge::share`](crate::pressure::PressureGauge::share).
+    pub fn handle_share(&self, share: f64) {
+        self.state.lock().0.share = share;
+    }
+
     /// Whether restores leave any.
     pub fn has_core_for_restore(&self) -> bool {
-        self.running(Work::Restore) < self.platform.cores()
+        self.state.lock().0.has_core_for_restore()
     }
 
     pub fn request(&self, work: Work) -> Ticket {
@@ -300,13 +314,19 @@ mod tests {
     use super::*;
 
     fn queue_with(requests: &[(Work, usize)]) -> RunQueue {
-        let (waiting, running) = Default::default();
-        let mut queue = RunQueue { cores: 8, last_number: 0, waiting, running };
+        let mut queue = RunQueue::new(8);
         for &(work, count) in requests {
             (0..count).for_each(|_| _ = queue.request(work));
         }
         while queue.poll_start().is_some() {}
         queue
+    }
+
+    #[test]
+    fn restores_count_only_on_their_executors_share_of_the_cores() {
+        let has_core =
+            |share| RunQueue { share, ..queue_with(&[(Work::Restore, 2)]) }.has_core_for_restore();
+        assert_eq!([1.0, 0.5, 0.25].map(has_core), [true, true, false]);
     }
 
     #[test]
