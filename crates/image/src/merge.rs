@@ -15,6 +15,8 @@ const WORST_PAGE_BYTES: usize = PAGE_BYTES + 128;
 const FIXED_BYTES: usize = 256;
 /// Dead slots can make a layer a third larger than its memory, and S3 takes 5 GiB in one request.
 const DEAD_SLOTS_UP_TO_BYTES: usize = 3 << 30;
+/// A merge looks for repeats if one page in so many refers. Otherwise those pages become plain.
+const PAGES_PER_REFERRING: usize = 4;
 
 /// Returns one layer that can stand in any chain in place of `layers`, which need not begin with
 /// a base. It needs memory for its result and little else.
@@ -151,7 +153,7 @@ pub(crate) fn copy_live_pages(
     writer: &mut Writer<impl Sink>,
 ) -> Result<(), Corrupt> {
     let (mut inflater, mut buffer) = (Inflater::for_many_blocks(), Vec::new());
-    if plan.iter().any(|(block, _)| block.kind == Kind::Referring) {
+    if is_worth_searching(plan) {
         writer.find_repeats();
     }
     for (block, layer) in plan.iter() {
@@ -165,6 +167,17 @@ pub(crate) fn copy_live_pages(
         }
     }
     Ok(())
+}
+
+/// The search for repeats costs as much for each page that it does not shrink. A program whose references
+/// are only on trial has a few in most merges.
+fn is_worth_searching(plan: &Plan) -> bool {
+    let pages = |is_counted: fn(&Block) -> bool| {
+        let blocks = plan.iter().map(|(block, _)| block).filter(|it| is_counted(it));
+        blocks.map(|it| it.live().count()).sum::<usize>()
+    };
+    let referring = pages(|it| it.kind == Kind::Referring);
+    referring * PAGES_PER_REFERRING > pages(|it| !it.is_zeros())
 }
 
 fn is_worth_keeping(plan: &Plan, block: &Block, memory_bytes: usize) -> bool {

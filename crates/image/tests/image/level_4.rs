@@ -155,6 +155,22 @@ fn references_that_save_little_are_only_tried_now_and_then() {
 }
 
 #[test]
+fn a_merge_looks_for_repeats_only_if_many_pages_refer() {
+    let merge_refers = |copied_pages: usize| {
+        let mut memory = random_memory(100, 0, Mode::Portable);
+        memory.tracker().store_references();
+        memory.copy_within(..copied_pages * PAGE_BYTES, 50 * PAGE_BYTES);
+        let refers = |it: &Bytes| Dissection::of(it).blocks.iter().any(|it| it.memory == REFERRING);
+        let layers = [capture(&mut memory)];
+        assert!(refers(&layers[0]));
+        let merged = [merge(&layers).unwrap()];
+        assert!(restored(&merged, Mode::Fastest).unwrap() == *memory);
+        refers(&merged[0])
+    };
+    assert_eq!([10, 40].map(merge_refers), [false, true]);
+}
+
+#[test]
 fn a_reference_to_anything_but_an_earlier_plain_block_is_refused() {
     let sound = Dissection::of(&conversation(Mode::Portable).0[0]);
     let with_kind =
