@@ -12,6 +12,7 @@ use driftwood_protocol::{Boot, ProgramId};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
+use super::crowd::Crowd;
 use super::turns::Turns;
 
 /// A zombie learns of its seal within a second of running, so only recently sealed boots can still
@@ -56,18 +57,14 @@ pub struct Link {
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.
     pub turns: Turns,
-    /// Streams whose frames wait for the next tick, and the shortest period that any of them allows.
-    pub gathered: Vec<Slot>,
-    pub period: Option<Duration>,
+    pub crowd: Crowd,
     /// Woken once, when there is something to send or the link is closed.
     pub waker: Option<Waker>,
 }
 
 impl Link {
     pub fn gather(&mut self, slot: Slot, period: Duration) {
-        self.gathered.push(slot);
-        if self.period.is_none_or(|shortest| period < shortest) {
-            self.period = Some(period);
+        if self.crowd.join(slot, period) {
             self.wake();
         }
     }

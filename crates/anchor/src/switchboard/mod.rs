@@ -7,6 +7,7 @@ mod access;
 mod admitting;
 mod attach;
 mod claim;
+mod crowd;
 mod finding;
 mod gathering;
 mod handover;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use attach::Terms;
 pub use claim::{Age, Resumption};
+use crowd::Half;
 use driftwood_protocol::control::UrlId;
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::sabotage::Safeguard;
@@ -301,16 +303,21 @@ impl Switchboard {
 
     /// How often the link must tick, if anything waits for that.
     pub fn period(&mut self, link: LinkId) -> Option<Duration> {
-        self.links.get(link)?.period
+        self.links.get(link)?.crowd.period()
     }
 
-    /// Lets go of all that has gathered on the link.
+    /// Lets go of what has gathered on the link, or of [half](crowd) of it.
     pub fn handle_tick(&mut self, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
-        link.period = None;
-        for slot in link.gathered.drain(..) {
+        let (gathered, staying) = link.crowd.handle_tick();
+        for slot in gathered {
             // The stream may have ended or moved to another link while it waited.
             if let Some(stream) = self.streams.get_mut(slot.0).filter(|s| s.link == Some(id)) {
+                let stays = staying == Some(Half::of(stream.program));
+                if let Some(period) = stream.period_at(link.pace).filter(|_| stays) {
+                    link.gather(slot, period);
+                    continue;
+                }
                 stream.handle_tick();
                 if stream.has_pending_frames() && !std::mem::replace(&mut stream.queued, true) {
                     link.turns.push(stream.program, slot);

@@ -42,8 +42,18 @@ fn with_user() -> (Switchboard, Slot) {
 }
 
 fn attach(board: &mut Switchboard, link: LinkId, epoch: u64, holdings: Holdings) {
+    attach_program(board, link, PROGRAM, epoch, holdings);
+}
+
+fn attach_program(
+    board: &mut Switchboard,
+    link: LinkId,
+    program: ProgramId,
+    epoch: u64,
+    holdings: Holdings,
+) {
     let attach = ToAnchor::Attach {
-        program: PROGRAM,
+        program,
         epoch: Epoch(epoch),
         app: String::new(),
         max_delay_ms: 15,
@@ -115,6 +125,32 @@ fn with_answer() -> (Switchboard, Slot, Slot) {
     board.with(model, |stream| stream.write(b"a"));
     assert_eq!(received(&mut board, A), []);
     (board, user, model)
+}
+
+#[test]
+fn a_crowds_answers_go_in_halves_and_each_waits_no_longer_than_its_period() {
+    let mut board = switchboard();
+    let models = Vec::from_iter((1..=40).map(ProgramId).map(|program| {
+        attach_program(&mut board, A, program, 1, Holdings::default());
+        board.handle_message(A, ToAnchor::Frame(program, MODEL, open())).unwrap().slot
+    }));
+    let write_all = |board: &mut Switchboard| {
+        models.iter().for_each(|it| board.with(*it, |stream| stream.write(b".")));
+        received(board, A)
+    };
+    (0..4).for_each(|_| _ = write_all(&mut board));
+    let tick = |board: &mut Switchboard| {
+        let period_ms = board.period(A).unwrap().as_millis();
+        board.handle_tick(A);
+        (period_ms, received(board, A).len())
+    };
+    let steady = [(); 4].map(|()| {
+        assert_eq!(write_all(&mut board), []);
+        tick(&mut board)
+    });
+    assert_eq!(steady, [(12, 40), (6, 20), (6, 20), (6, 20)]);
+    assert_eq!(tick(&mut board), (6, 20));
+    assert_eq!(board.period(A), None);
 }
 
 #[test]
