@@ -40,7 +40,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [A ping behind a large message got no pong](ping-behind-a-large-message.md)
 - [A program that had moved out of its anchor's reach was not brought back](program-moves-out-of-its-anchors-reach.md)
 - [A program that had moved to an executor which its anchor had never heard of was not brought back](program-moves-to-an-executor-unknown-to-its-anchor.md)
-- [A full fleet evicts itself](a-full-fleet-evicts-itself.md), which is open
+- [A full fleet evicts itself](a-full-fleet-evicts-itself.md)
 - [A lender's broken connection was called a corrupt checkpoint](a-lost-lender-was-called-corruption.md)
 - [A lab goes on asking about checkpoints after its clock has stopped](a-lab-asks-on-after-its-clock-has-stopped.md)
 - [The lab excused a refused first connection in every run](the-lab-excused-a-refused-first-connection.md)
@@ -554,6 +554,7 @@ The independent reviews that found these were made by models.
 - [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)
 - [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)
 - [A sleeper's test took its checkpoint too early](a-sleepers-test-took-its-checkpoint-too-early.md)
+- [The simulation's guest answered before it was asked](the-simulations-guest-answered-before-it-was-asked.md)
 - [The waiting message of a resuming user who left was lost](waiting-message-of-a-resuming-user-who-left-was-lost.md)
 - [The tick stayed short on a full machine](the-tick-stayed-short-on-a-full-machine.md)
 - [One gap in speech stalled it for a whole overload](speech-stalled-after-one-gap.md)

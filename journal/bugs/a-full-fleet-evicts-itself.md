@@ -1,13 +1,13 @@
 # A full fleet evicts itself
 
-**This is open.** Its first step has a test that is expected to fail, `an_executors_leftovers_do_not_wait_for_other_nodes_lists`. The design below is not built.
-
 **How it showed.** In the second try of [the full load](../the-full-load.md#the-full-size), with 300 executors, the default settings and no fault, the leader evicted 588 healthy executors for silence in 27 s, and its successor 449 more.
 Restores then waited for logs in the journal, and users for over 30 s. No replay diverged. In the first try, 156 were evicted in 10 s.
 
 ## Cause
 
 **The leader stopped reading an executor's control connection, and then held the silence against it.**
+
+This describes the code as it was.
 
 1. Anchors' `Inquire` and `Witness` reports, and executors' `Leftovers`, share one queue of 1,024 lists (`leader_term/inbox.rs`). The leader takes one at a time, only when no report, tick or API call waits, and yields after each.
    That was the fix for [an earlier bug](new-leader-reads-every-anchors-list.md).
@@ -45,38 +45,90 @@ With ticks on time it would be 3.1 s. We take the rest for late ticks, of 60 ms 
 **Our first guess was wrong.** We blamed heartbeats that the leader's tunnel had dropped, as its thread was 80% busy. A second witness, or fewer heartbeats, would have mended nothing. That 580 of the 588 fell together with the other executor of their machine
 also looked like the network, but the two had been started together.
 
-**Not known:**
+**Why the third try escaped is not known.** It had as many starts and users, yet the queue was never stuck for 3 s. We suspected `--no-rebalance`, but by the code, rebalancing had next to nothing to do before the first eviction:
+no executor was new or near its limit, and the leaders' logs have no move for load.
 
-- Why the third try escaped. It had as many starts and users, yet no anchor was called silent and suspicions did not go by age, so the queue was never stuck for 3 s. The longer timeout cannot explain that. It also had `--no-rebalance`, which takes work out of every tick
-  (`cluster/placement.rs`), but the profile is too coarse to show that. **So `--evict-after-ms 5000` is no proven remedy:** it only makes the 3 s into 8.
-- Why restores waited so long for logs. The second leader reported that 22,933 times.
+## Making it fail
 
-## The design
+**The simulation** has a trial, `LongLists`. The leader reads one list in each tick, while 80 callers keep thousands waiting. Six executors run programs, and nothing else goes wrong.
 
-The first rule removes the cause. The second keeps users from waiting behind starts, and the third bounds the harm of any cause that we have missed.
+| Ten seeds | Wrong evictions in each | Users who waited over 30 s |
+|---|---|---|
+| The old queue, held to one list a tick | **4 to 7** | In two seeds |
+| The same, with only the rule for mute executors | 3 or 4, in the nine seeds that ended | Not counted |
+| The fix | **0** | None |
 
-1. **A session's reader never waits for the queue of lists. The sender waits instead.**
-   - A node may have four lists that the leader has not read. The leader sends a new `Down::ListRead` for each (`protocol/src/control.rs`, `leader_term/mod.rs`), and the count begins afresh with each connection.
-   - `net/src/uplink.rs` takes from `questions` only while it has such room, and all lists go that way. They still follow earlier reports, as `Leftovers` must follow `Holding`.
-   - An anchor (`anchor/src/node.rs`) gets room first and then asks its switchboard, so programs gather into pages while the leader is busy. An executor (`holder/mod.rs`, `holder/giving_way.rs`) sends all its `Leftovers` from one task, in order.
-     It drops a list that it only relays if there is no room, as the leader does today.
-   - `inbox.rs` loses `LISTS_MAX`, the wait and the drop. The sessions bound the queue, and one that exceeds its four is hung up on.
-   - `Leftovers` must not simply be dropped: audits and long sleepers' copies wait for the first. Nor may they go before ticks, which was the earlier bug. A longer queue only puts the storm off.
-2. **Lists get a share.** After each tick the leader reads lists until it has seen about 8,000 ids or 256 lists, without yielding (`leader_term/mod.rs`). It skips that while victims have their head start. Those two bounds are guesses, to be set so that it takes under 10 ms.
-3. **An executor whose heartbeats arrive while its connection is silent is *mute*, which is a cause of its own** (`detector/node.rs`), and the event says so. If executors of more than one rack have been mute for over a second, all that are get `EVICT_IN_DOUBT_AFTER` (`detector/mod.rs`).
-   The second lets the first victims see the next. Dead machines send no heartbeats, so no real failover is slower. Alone, this would only have put the storm off.
+With one executor paused as well, that one alone is evicted, after 227 to 249 ms.
 
-The leader should also export the queue's length, its oldest list's age and the time between ticks, and `benchmarks/fleet` should record them.
+Two earlier forms of the trial evicted nobody even with the old queue, though users stalled. About 60 senders waited there, and **a reader waits only for as long as the leader takes to read one list of each sender before it.** That must be over 3 s.
+So in the storm the leader read under about 20 lists a second. It yielded after each, on threads that were busy with the API's handshakes, which would explain that.
 
-## How to show it before the next full run
+**A local rig did not evict anybody,** on the old build. It is `python3 -m sleepers --burst`: the leader shares one core with busy processes, 500 API calls are under way, and users arrive at 3,000 or 4,000 sleepers.
 
-- **The simulation** runs the real loop, but its leader takes no time, so the queue never fills. Add a fault that stops the leader from reading lists for 30 s, while users connect to enough new programs to fill it. No executor may be evicted and no anchor suspected.
-  Today each should be evicted about 3.3 s after its next `Leftovers`. With a frozen executor added, its failover must take no longer than usual.
-- **The detector's tests:** executors of several racks go mute 100 ms apart and none fails before 10 s, and one that is mute alone fails as today.
-- **A local rig** needs no large fleet, only a busy leader: five executors, four anchors and 3,000 small programs, with the controller on one core. Keep 500 API calls under way, and connect to all programs at once.
-  The sign is an eviction at an age just over a multiple of 20 s, plus 3. This has not been tried. **See it fail before trusting the fix,** and run it with and without `--no-rebalance`.
+| Executors; anchors | The leader's core, and the calls | Users' median; worst | What else |
+|---|---|---|---|
+| 5; 4 | A quarter. Pages of `ps` without URLs | 5.7; 8.4 s | |
+| 15; 60 | The same | 8.0; 9.8 s | |
+| 10; 60 | A half. Pages of 5, 15 and then 40 programs with 60 URLs each | 0.4 to 1.1; 2.4 to 4.7 s | **5, 7 and 11 elections** in 30 to 57 s |
 
-**Expect a few evictions even then.** In the third try, 18 silences in 190 s lasted over 250 ms, and none over 370. They were of seven executors on four machines, whose hosts took 53 to 77% of their time just then.
-The defaults will evict those, so the rig should also show that such an eviction during the starts stays alone.
+So users waited behind the lists, but the leader read too many for an eviction. With costlier calls it lost its lease first, which was [a second bug](#the-api-shared-the-leaders-threads).
+
+## The fix
+
+1. **No reader waits for another node's lists** (`leader_term/inbox.rs`). Lists go through the one queue like any message, and the leader sets them aside. Each session has its own room for those, in bytes.
+   An executor never waits: a relayed list without room is dropped, and 256 MB of unread leftovers end the connection. An anchor waits only behind 4 MB of its own.
+   The one queue also keeps `Leftovers` behind the `Holding` that was sent before it, which two queues did only nearly always.
+2. **Lists get up to half of each tick, before API calls** (`leader_term/lists.rs`). They are read in slices of 5 ms with one yield each, and one slice comes before the next tick, however late that is.
+   Sessions get equal numbers of bytes, so a question about one program passes other nodes' pages of thousands.
+3. **Mute executors of several racks are doubted** (`detector/mod.rs`). An executor is *mute* if its heartbeats arrive while its connection has been silent for a second. One rack of those fails as before, and the event says why. Records still say "silent", since their format is fixed.
+
+`driftwood_leader_tick_seconds`, `driftwood_leader_lists_waiting` and `driftwood_leader_lists_wait_seconds` now show a leader that falls behind.
+
+**Not built: credits,** by which a node would have had four lists unread and waited at its own end. That needed a new message, and changes to how anchors and executors send lists. Its one gain is that an anchor would gather programs into pages meanwhile,
+and a short list costs little once no yield follows it. Nor do lists pause for victims' head start, since an inquiry is what hastens a sleeping victim.
+
+### Where else a reader or a heartbeat can wait
+
+| Place | Verdict |
+|---|---|
+| The queue of messages is full | Harmless, as no tick comes until it is empty. |
+| The threads are busy with the API | Fixed: see below. |
+| A tick takes longer than a tick, so that the next is always due | Lists would have starved, and are now owed a slice. API calls still wait, which slows their callers down. |
+| An anchor reads its answers slowly, or uses up its key's quota | Only that anchor waits, by design. |
+| The heartbeats' socket overflows | By arithmetic, Linux's default limit holds 550 datagrams, so one of each executor's up to that many. A late tick counts as 50 ms. |
+| An executor's node reads no orders | Its vitals go on, in the uplink's own thread. |
+
+### The API shared the leader's threads
+
+Its handshakes, and the encoding of long answers, were tasks on the same runtime as the leader's loop and its sessions. With hundreds of those ready, followers heard nothing for 500 ms and took over.
+The API now has a runtime of its own (`node/controller.rs`), so the kernel shares the cores. The last row above then had **no election** with pages of 5 and of 15, where it had 5 and 7. Users' worst waits were 3.3 and 1.8 s. That was a development build with all of the fix.
+No test holds this, since it would have to assert a speed.
+
+## An eviction that is right stays alone
+
+Hosts that take most of a machine's time will still silence an executor for over 250 ms. With `--burst --paused 6`, six of 15 executors were each stopped for 370 ms, 4 s apart, while the leader had a quarter of a core. It was one run of a release build, with 10 anchors and 2,000 sleepers.
+Four of the six were evicted, once each, and nobody else was. Users waited 75 ms at the median and 682 ms at worst. The first two pauses came before an election, which freed the leader from its quarter of a core, so **the four evictions were an unhindered leader's.**
+
+**One eviction did set a fleet moving.** The executor joins again and is new for a minute, so every executor with a load over 0.25 began to give programs away. Those were meant for the newcomer, but went to any executor with 5% less load.
+Among 300 uneven executors that allows thousands of moves, and each giver sorted all executors in every tick. One with room to spare now gives only to newcomers, and none sorts (`policies/load_sharing.rs`).
+This was found by reading, and its test is `executors_with_room_to_spare_give_only_to_the_one_that_has_joined`. The time of a tick was not measured.
+A slow machine that joins again is still filled, until it has lost a tenth of its time for 2.5 s.
+
+## Why restores waited for logs
+
+The second leader reported 22,933 restores that had waited 8 s for the journal. **Its nodes were sending about 35 times what was appended.**
+
+| The median of 24 journal nodes | In, MB/s | Out | Busy |
+|---|---|---|---|
+| Before the storm | 9 | 2 | 44% |
+| For most of it | 2 to 7 | 73 to 102 | 57 to 64% |
+| At its end, when nothing ran | 1 | 100 | 58% |
+
+Each entry comes in three times. Their disks read next to nothing, and 100 MB/s is about what these machines' tunnels carry. The rest is inferred: a victim whose standbys were evicted too replays from its stored checkpoint, which most did not have yet.
+Its heir reads the whole of each log that it ran in, for one program's hundredth of it, and starts again if it is evicted itself. The metadata nodes also logged 900 failed handshakes in the 20 s after the election, which may explain some of the first half of the waits, but not the second.
+
+Nothing was changed for this. It takes the loss of a program's owner and both standbys, many times over. An index of each log by program would remove it.
+
+**Tests.** `a_leader_with_more_lists_than_it_can_read_evicts_only_an_executor_that_fails_and_as_quickly`, `an_executors_leftovers_do_not_wait_for_other_nodes_lists`, those of `lists.rs`, and `executors_of_several_racks_that_go_mute_in_turn_are_given_the_benefit_of_the_doubt`.
 
 The first storm also showed that [a lender's broken connection was called corruption](a-lost-lender-was-called-corruption.md).
