@@ -213,13 +213,6 @@ impl Catalog for ZooKeeper {
 
     async fn boots(&self, bookies: &[Address]) -> Result<Vec<Option<BootCount>>, Error> {
         self.repeat(|zk| async move {
-            let v = std::env::var("V").unwrap_or_default();
-            if v.contains('m') {
-                let synced = (!v.contains('s')).then(|| zk.sync(BOOTS));
-                let nodes = read_data(&zk, bookies.iter().map(|it| boot_path(it))).await?;
-                if let Some(it) = synced { it.await?; }
-                return Ok(nodes.into_iter().map(|node| Some(BootCount(node?.1.version))).collect());
-            }
             let synced = zk.sync(BOOTS);
             let stats: Vec<_> = bookies.iter().map(|b| zk.check_stat(&boot_path(b))).collect();
             let ((), stats) = try_join!(synced, try_join_all(stats))?;
@@ -240,8 +233,8 @@ impl Catalog for ZooKeeper {
     async fn get(&self, ledger: LedgerId) -> Result<Option<(Bytes, Version)>, Error> {
         self.repeat(|zk| async move {
             // Requests are served in order, so the read need not wait for the sync's answer.
-            let (synced, node) = ((!std::env::var("V").unwrap_or_default().contains('s')).then(|| zk.sync(ROOT)), zk.get_data(&self.ledger_path(ledger)));
-            if let Some(it) = synced { it.await?; }
+            let (synced, node) = (zk.sync(ROOT), zk.get_data(&self.ledger_path(ledger)));
+            synced.await?;
             Ok(if_exists(node.await)?.map(|(data, stat)| (data.into(), Version(stat.version))))
         })
         .await
