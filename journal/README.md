@@ -102,7 +102,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The full load](the-full-load.md), with the table of where its time goes, and [a cheaper lab](a-cheaper-lab.md) for it
 - [The full load with default settings](the-full-load-with-default-settings.md)
 - [Losing a full rack](losing-a-full-rack.md), [three misses of failover](three-misses-of-failover.md), and [a zone full of sleepers](a-zone-full-of-sleepers.md)
-- [A rack's commit, its verdict and its heirs](a-racks-commit.md), and [losing a full rack again](losing-a-full-rack-again.md)
+- [A rack's commit, its verdict and its heirs](a-racks-commit.md), [losing a full rack again](losing-a-full-rack-again.md), and [the leader and twenty executors](the-leader-and-twenty-executors.md)
 - [Failing over a slow executor](slow-executors.md)
 - [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
