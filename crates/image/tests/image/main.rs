@@ -8,6 +8,7 @@ mod level_4;
 mod loading;
 mod memory;
 mod oracle;
+mod reuse;
 mod owned;
 mod tracking;
 
