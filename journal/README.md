@@ -120,6 +120,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md)†, [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)†
 - [A tick that follows the load](a-tick-that-follows-the-load.md), [the tail of an event](the-tail-of-an-event.md), and [thin links](thin-links.md)
 - [The event's path against b7b7bdf6](the-event-path-against-b7b7bdf6.md), [ticks in halves](ticks-in-halves.md), and [machine code in huge pages](code-in-huge-pages.md)
+- [The steps that were left](steps-that-were-left.md), and [0.5.0 against b7b7bdf6 and v0.1.0](benchmarks-of-0.5.0.md)
 - What lost: [packing workers on a core](packing-workers-on-a-core.md), [pacing checkpoints by the journal](pacing-by-the-journal.md), [many programs on one thread](many-programs-on-one-thread.md), and [appending drafts without merging](appending-drafts-without-merging.md)
 - [A profile of an event](profile-of-an-event.md), and [peers on one job](peers-on-one-job.md)
 - [Other waits](other-waits.md), and [the benchmarks up to 0.3.0](benchmarks-up-to-0.3.0.md)

@@ -114,3 +114,4 @@ No pace meets both aims. What could is a second standby that gets merged drafts,
 **Where heirs share a machine, a rack's loss is still worse.** In `benchmarks/stall.py --cases rack`, eight executors share eight cores, and two are lost. The worst stall was 0.49 s with b7b7bdf6, and 0.70 s in the run after it with this build. An earlier run had 0.56.
 The slowest victims replayed for 150 to 310 ms, against 11 to 71. By reading, each of six heirs counts the same idle cores as its own, and so allows rare drafts and starts a second thread. A lower budget would not bind, since the cap already does.
 So the rule that no stall may get worse is not met on that rig. Heirs with cores of their own and a rack's 45 victims get the old pace by the formula.
+Executors have since been given [shares of the idle cores](steps-that-were-left.md#executors-that-share-a-machine-kept).

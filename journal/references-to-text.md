@@ -8,7 +8,7 @@
 
 - A referring block begins with the place and checksum of each of its sources. So loading it needs no index, and works when the sources' own pages have been superseded.
 - It has at most eight sources, all plain and all before it. `Layer::open` checks that against the index. A load checks it again by itself, and then checks each page's sum.
-- The index marks both kinds. A merge encodes them again, and copies all other blocks as before. It looks for repeats only if its input has some.
+- The index marks both kinds. A merge encodes them again, and copies all other blocks as before. It looks for repeats only if [a quarter of its pages](steps-that-were-left.md#merges-that-search-only-if-a-quarter-of-their-pages-refer-kept) refer.
 - Plain text is indexed at every 32nd byte, and a page is looked up at every 31st. The two meet within any repeat of 1,000 bytes, with no rolling hash and no vector instructions.
 
 ## Figures

@@ -36,7 +36,7 @@ Each row changes one thing at the 12 ms tick. Holders merge every 30 s, all at a
 | A quarter every 2 ms, which is a tick of 8 | 256, 251, 249 | 1,312 to 1,468 | 15.4, 15.6, 13.8 | 30, 30, 27 | 10.5, 10.4, 9.1 | 2.7, 2.8, 2.5 | Slower than halves, and dearer |
 | Helper threads woken after 12 tasks, and not 64 | 223, 215, 206 | 794 to 829 | 19.5, 15.7, 18.8 | 39, 25, 41 | 12.2, 10.7, 13.7 | 6.2, 2.5, 5.9 | No gain |
 | The same with no tick | 297, 291, 293 | 1,002 to 1,072 | 18.8, 16.6, 16.3 | 49, 37, 37 | 15.1, 13.2, 12.6 | 4.2, 3.8, 3.7 | No gain |
-| Each worker bound to one of its executor's eight cores | Guests 96, 107, 107 | 615 to 832 | 31.1, 23.6, 23.2 | 133, 123, 66 | 38.8, 17.7, 18.7 | 6.4, 3.4, 3.6 | It met merges too. It is the bound on workers that wake one another |
+| Each worker bound to one of its executor's eight cores | Guests 96, 107, 107 | 615 to 832 | 31.1, 23.6, 23.2 | 133, 123, 66 | 38.8, 17.7, 18.7 | 6.4, 3.4, 3.6 | It met merges too. See [workers that wake one another](steps-that-were-left.md#workers-that-wake-one-another) |
 
 **A wrong guess** was that events queue behind the one I/O thread and the anchor's one thread when there is no tick. Earlier helpers would have relieved both, and changed nothing.
 
