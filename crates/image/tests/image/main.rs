@@ -8,7 +8,6 @@ mod level_4;
 mod loading;
 mod memory;
 mod oracle;
-mod reuse;
 mod owned;
 mod tracking;
 
