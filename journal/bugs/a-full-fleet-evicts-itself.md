@@ -112,7 +112,16 @@ Four of the six were evicted, once each, and nobody else was. Users waited 75 ms
 **One eviction did set a fleet moving.** The executor joins again and is new for a minute, so every executor with a load over 0.25 began to give programs away. Those were meant for the newcomer, but went to any executor with 5% less load.
 Among 300 uneven executors that allows thousands of moves, and each giver sorted all executors in every tick. One with room to spare now gives only to newcomers, and none sorts (`policies/load_sharing.rs`).
 This was found by reading, and its test is `executors_with_room_to_spare_give_only_to_the_one_that_has_joined`. The time of a tick was not measured.
-A slow machine that joins again is still filled, until it has lost a tenth of its time for 2.5 s.
+
+### On real machines
+
+[The full load](../the-full-load.md) was then run with the fix and the default settings, and there was no storm. Apart from the machines that were cut off, nearly all evictions were of seven starved ones, and none spread.
+But **those seven were filled again each time.** One was evicted about ten times in six minutes, and its two executors were sent 759 programs. In all, the machines that were evicted got 2,483 of 24,818 moves for load.
+So an executor that is evicted for silence twice in ten minutes now gets no such moves for ten more (`an_executor_that_keeps_falling_silent_is_not_filled_again_and_again`). That came after the run.
+It still gets starts and victims, and the slow evening out by counts.
+
+**The other moves are not mended.** There were 65 a second, 278 executors gave, and the largest givers got back most of what they gave. We take it that the hosts kept changing which machine was near its limit.
+Without rebalancing, turns waited for up to 11 s, so they were not all wasted.
 
 ## Why restores waited for logs
 

@@ -156,6 +156,8 @@ impl Cluster {
             if ending == Ending::Shed {
                 self.policies.slow_machines.handle_eviction(&self.name_of(boot), self.now);
                 self.suspect(boot);
+            } else if ending == Ending::Lost(Cause::Silent) {
+                self.policies.load_sharing.handle_silence(&self.name_of(boot), self.now);
             }
             self.evict_as(boot, ending);
         }

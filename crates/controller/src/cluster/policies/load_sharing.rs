@@ -32,6 +32,9 @@ const TOGETHER_WITHIN: Duration = Duration::from_secs(5);
 const IDLE_LOAD: f64 = 0.25;
 /// By this long after its last move, an executor's mean load shows whether more are needed.
 const GIVES_FOR: Duration = Duration::from_secs(10);
+/// An executor that is evicted twice for silence within this time takes nothing for as long. It is empty each time
+/// that it joins again, and would look like the best place for a program.
+const SILENCE_REMEMBERED_FOR: Duration = Duration::from_mins(10);
 /// The placer is asked about no more of one executor's programs for each move.
 const CANDIDATES_MAX: usize = 16;
 
@@ -40,6 +43,10 @@ pub struct LoadSharing {
     givers: BTreeMap<Boot, Giving>,
     /// The executors that have just joined, and may take programs.
     newcomers: Vec<Boot>,
+    /// By name, until when an executor's last eviction for silence is remembered, and whether that was a repeat.
+    silences: BTreeMap<String, (Duration, bool)>,
+    /// The present boots of those for which it was.
+    unsteady: Vec<Boot>,
 }
 
 /// An executor is giving programs away.
@@ -52,13 +59,25 @@ struct Giving {
 }
 
 impl LoadSharing {
+    /// This executor has been evicted for silence.
+    pub fn handle_silence(&mut self, name: &str, now: Duration) {
+        self.silences.retain(|_, (until, _)| now < *until);
+        let is_repeat = self.silences.contains_key(name);
+        self.silences.insert(name.into(), (now + SILENCE_REMEMBERED_FOR, is_repeat));
+    }
+
     /// The fullest comes first, since all compete for the same takers' few places.
     pub fn givers(&mut self, fleet: &Fleet, now: Duration) -> Vec<Boot> {
         let first_at = fleet.executors().values().map(|it| it.joined_at).min().unwrap_or(now);
         let is_new = |it: &&Executor| {
             it.joined_at > first_at + TOGETHER_WITHIN && now < it.joined_at + NEW_FOR
         };
-        let takers = Vec::from_iter(fleet.executors().values().filter(|it| may_take(it)));
+        let is_unsteady = |it: &&Executor| {
+            self.silences.get(&it.name).is_some_and(|&(until, is_repeat)| is_repeat && now < until)
+        };
+        let (unsteady, takers): (Vec<_>, Vec<_>) =
+            fleet.executors().values().filter(|it| may_take(it)).partition(is_unsteady);
+        self.unsteady = unsteady.into_iter().map(|it| it.boot).collect();
         let newcomers = Vec::from_iter(takers.iter().copied().filter(is_new));
         let [of_all, of_new] = [&takers, &newcomers].map(|all| {
             all.iter().map(|it| it.history.load_with(0.0)).fold(f64::INFINITY, f64::min)
@@ -87,7 +106,10 @@ impl LoadSharing {
     /// The giver's next move, and how many millicores go with it.
     pub fn next_move(&self, giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish, f64)> {
         match self.givers.get(&giver.boot)?.is_to_anybody {
-            true => next_move(giver, fleet.executors().values(), fleet, now),
+            true => {
+                let all = fleet.executors().values();
+                next_move(giver, all.filter(|it| !self.unsteady.contains(&it.boot)), fleet, now)
+            }
             false => next_move(
                 giver,
                 self.newcomers.iter().filter_map(|it| fleet.executor(*it)),

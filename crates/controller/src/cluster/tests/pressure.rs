@@ -193,3 +193,20 @@ fn executors_with_room_to_spare_give_only_to_the_one_that_has_joined() {
         assert_eq!(gained, 0, "on {name}");
     }
 }
+
+/// Each time it is empty, and so looks like the best place for a program.
+#[test]
+fn an_executor_that_keeps_falling_silent_is_not_filled_again_and_again() {
+    let mut world = World::with_programs(3, 3, 180);
+    (0..180).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1]));
+    pass_with_demand(&mut world, 6, 30);
+    let mut load_after_a_silence = || {
+        world.node("e0").is_paused = true;
+        world.pass(secs(1));
+        world.boot("e0", "r0");
+        pass_with_demand(&mut world, 6, 30);
+        world.load("e0")
+    };
+    let loads = [load_after_a_silence(), load_after_a_silence()];
+    assert!(loads[0] > 40 && loads[1] == 0, "{loads:?}");
+}
