@@ -4,6 +4,7 @@
 
 **The aim is missed.** Losing the leader and a rack, with 100,000 programs on 300 executors, should stall users for 0.8 s at most. With a rack of the same size in a smaller cluster, the worst stall was 1.55 to 1.77 s.
 The full size was not run, since it needs 32 cores to itself. Its last figure is [1.2 to 1.4 s](control-plane-at-full-size.md#a-million-and-300-executors-at-their-full-sizes), from an older build.
+On real machines under [the full load](the-full-load.md), with 300 executors and 40,000 busy programs, the verdict came after 0.83 s, the commits after 1.14 to 1.36, and the last victim was live after 4.1.
 
 ## The run
 

@@ -116,7 +116,7 @@ This was found by reading, and its test is `executors_with_room_to_spare_give_on
 ### On real machines
 
 [The full load](../the-full-load.md) was then run with the fix and the default settings, and there was no storm. Apart from the machines that were cut off, nearly all evictions were of seven starved ones, and none spread.
-But **those seven were filled again each time.** One was evicted about ten times in six minutes, and its two executors were sent 759 programs. In all, the machines that were evicted got 2,483 of 24,818 moves for load.
+But **those seven were filled again each time.** One lost an executor twelve times in six minutes, and its two executors were sent 759 programs. With one more machine, which was cut off later, they got 2,483 of 24,818 moves for load.
 So an executor that is evicted for silence twice in ten minutes now gets no such moves for ten more (`an_executor_that_keeps_falling_silent_is_not_filled_again_and_again`). That came after the run.
 It still gets starts and victims, and the slow evening out by counts.
 
