@@ -11,6 +11,7 @@ mod fetch;
 mod files;
 mod go;
 mod in_process;
+mod manual;
 mod project;
 mod python;
 mod refusals;
