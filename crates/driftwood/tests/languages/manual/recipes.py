@@ -67,7 +67,8 @@ deploy()
 counter = start("counter", "--env", "COUNTER=1")
 assert [call(counter, None), call(counter, None)] == ["1", "2"]
 
-url = start("mine")
+# An exporter that has timed out sends its span again.
+url = start("mine", "--env", "OTEL_EXPORTER_OTLP_TIMEOUT=600000")
 assert call(f"{url}delegate") == "You asked: Why are there two tides a day?"
 assert json.loads(call(f"{url}alarm"))["cron"] == "0 9 * * MON-FRI"
 
