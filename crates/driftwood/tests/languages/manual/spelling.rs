@@ -58,7 +58,9 @@ fn fault_of(words: &[String], is_whole: bool) -> Option<String> {
         ErrorKind::UnknownArgument | ErrorKind::InvalidSubcommand => {
             !words.iter().any(|it| it.contains(['…', '[']) || it == "COMMAND")
         }
-        ErrorKind::MissingRequiredArgument | ErrorKind::ArgumentConflict => is_whole,
+        // A node's flags may come from variables.
+        ErrorKind::MissingRequiredArgument => is_whole && words[1] != "node",
+        ErrorKind::ArgumentConflict => is_whole,
         _ => false,
     };
     is_wrong.then(|| format!("`{}`: {error}", words.join(" ")))
