@@ -33,7 +33,7 @@ export function draw(address, status, nodes) {
     return latest.length ? latest.map(failover) : faint("None under this leader.");
   });
   const shown = Number(address.get("events")) || EVENTS_AT_FIRST;
-  present(byId("events"), events, (all) => table(all.slice(-shown).reverse().map((it) => [time(it.at_ms), it.subject, it.text])));
+  present(byId("events"), events, (all) => table(all.slice(-shown).reverse().map((it) => [time(it.at_ms), h("span", { class: "name", title: it.subject }, it.subject), it.text])));
   show(byId("older-events"), events.value?.length > shown ? h("a", { href: `#cluster&events=${4 * shown}` }, "Older events") : null);
 }
 

@@ -43,7 +43,7 @@ byId("rollout").addEventListener("submit", (event) => {
 export function summary({ revisions, rollout }) {
   const part = (/** @type {Count} */ { revision, programs, failed }) => {
     const notes = [isCanary(rollout) && revision === rollout.revision && "canary", failed && `failed: ${failed.toLocaleString()}`].filter(Boolean);
-    return `${programs.toLocaleString()} on ${revision ?? "other code"}${notes.length ? ` (${notes.join(", ")})` : ""}`;
+    return `${programs.toLocaleString()} on ${revision == null ? "other code" : `revision ${revision}`}${notes.length ? ` (${notes.join(", ")})` : ""}`;
   };
   return revisions.map(part).join(", ");
 }

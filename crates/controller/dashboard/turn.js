@@ -65,14 +65,20 @@ function pageOf(turn) {
   );
 }
 
-/** A streamed answer is hundreds of a WebSocket's messages, so those in a row share a box. @param {Message[]} all @returns {Element[]} */
+/** An answer that goes to two users would otherwise show each word twice. @param {Message[]} all @returns {Element[]} */
 function messages(all) {
+  const groups = [...Map.groupBy(all, (it) => it.connection)];
+  return groups.flatMap(([connection, its]) => [...(groups.length > 1 ? [h("h4", {}, `Connection ${connection}`)] : []), ...boxes(its)]);
+}
+
+/** A streamed answer is hundreds of a WebSocket's messages, so those in a row share a box. @param {Message[]} all @returns {Element[]} */
+function boxes(all) {
   /** @type {Message[][]} */
   const runs = [];
   const isLine = (/** @type {Message} */ it) => it.kind === "websocket" && typeof it.body === "string";
   for (const message of all) {
     const last = runs.at(-1)?.[0];
-    if (last && isLine(last) && isLine(message) && last.connection === message.connection) runs.at(-1).push(message);
+    if (last && isLine(last) && isLine(message)) runs.at(-1).push(message);
     else runs.push([message]);
   }
   return runs.map((run) => {

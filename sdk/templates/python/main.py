@@ -13,6 +13,7 @@ from pathlib import Path
 from bodies import WithBody
 from openai import AsyncOpenAI
 from websockets.asyncio.server import ServerConnection, broadcast, serve
+from websockets.exceptions import ConnectionClosedError
 
 MODEL = os.environ.get("MODEL", "gpt-4o-mini")
 PAGE = Path(__file__).with_name("index.html").read_text()
@@ -84,6 +85,8 @@ async def talk(socket):
                 turn.add_done_callback(open_turns.remove)
             elif model_call:
                 model_call.cancel()
+    except ConnectionClosedError:
+        pass  # The user left without saying so.
     finally:
         sockets.remove(socket)
 

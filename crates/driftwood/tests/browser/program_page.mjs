@@ -69,6 +69,8 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
       await page.locator('[data-name="executor-1"]').getByText("cordoned").waitFor();
       await page.getByRole("link", { name: "Older events" }).click();
       await page.locator("#events").getByText("started on").first().waitFor();
+      const subject = await page.locator("#events").getByText(LONG).first().boundingBox();
+      assert.ok(subject.width <= 384, `a name takes ${subject.width} px of the events`);
       cli("uncordon", "executor-1");
     },
 

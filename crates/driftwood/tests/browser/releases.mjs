@@ -6,7 +6,7 @@ import { ask, cli, screenshot, until, withPage } from "./rig.mjs";
 await withPage({ width: 1200, height: 760 }, async (page) => {
   page.on("dialog", (it) => it.accept());
   await page.goto(cli("dashboard"));
-  await page.locator("#apps").getByText("1 on 2 (failed: 1)").waitFor();
+  await page.locator("#apps").getByText("1 on revision 2 (failed: 1)").waitFor();
   await page.locator("#apps").getByRole("link", { name: "probe", exact: true }).click();
   await page.locator("#revisions").getByText("3 (current)").waitFor();
 

@@ -34,8 +34,8 @@ cli("secret", "set", "OPENAI_API_KEY", "sk-of-the-anchors");
 cli("deploy", project);
 cli("start", "agent", "--name", "a");
 
-const user = new WebSocket(urlOf("a").replace("http", "ws"));
-await once(user, "open");
+const [user, onlooker] = [0, 1].map(() => new WebSocket(urlOf("a").replace("http", "ws")));
+await Promise.all([once(user, "open"), once(onlooker, "open")]);
 const asked = () => ask("trace", "a").filter((it) => it.cause === "message" && it.ms !== null);
 const questions = [...Array.from({ length: TURNS - 2 }, (_, n) => `question ${n}`), "fail", MARKUP];
 for (const [index, question] of questions.entries()) {
@@ -73,6 +73,7 @@ await withPage({ width: 1200, height: 900 }, async (page) => {
       assert.equal(await page.locator(".spoken.text").textContent(), `You said ${MARKUP}`);
       await part("Calls").getByText('"content": "question 0"').waitFor();
       assert.match(await part("Output").textContent(), /said/);
+      assert.equal(await part("Output").locator(".body").count(), 2, "one box for each user");
       assert.equal(await page.locator("#turn img").count(), 0);
       assert.doesNotMatch(await page.locator("#turn").textContent(), /sk-of-the-anchors/);
       await screenshot(page, "turn");
@@ -140,3 +141,4 @@ await withPage({ width: 1200, height: 900 }, async (page) => {
   });
 });
 user.close();
+onlooker.close();
