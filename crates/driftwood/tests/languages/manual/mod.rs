@@ -26,22 +26,26 @@ fn follow(script: &str, arguments: &[&str]) -> Result<()> {
     output(python.args(arguments).current_dir(&home).env("PATH", path)).map(drop)
 }
 
-#[test]
-fn the_quick_start_leads_through_a_kill_a_trace_a_fix_and_a_rollback() -> Result<()> {
-    follow("quick_start.py", &[])
-}
+mod long {
+    use super::*;
 
-#[test]
-fn the_manuals_recipes_work_in_go() -> Result<()> {
-    follow("recipes.py", &["go"])
-}
+    #[test]
+    fn the_quick_start_leads_through_a_kill_a_trace_a_fix_and_a_rollback() -> Result<()> {
+        follow("quick_start.py", &[])
+    }
 
-#[test]
-fn the_manuals_recipes_work_in_python() -> Result<()> {
-    follow("recipes.py", &["python"])
-}
+    #[test]
+    fn the_manuals_recipes_work_in_go() -> Result<()> {
+        follow("recipes.py", &["go"])
+    }
 
-#[test]
-fn the_manuals_recipes_work_in_typescript() -> Result<()> {
-    follow("recipes.py", &["typescript"])
+    #[test]
+    fn the_manuals_recipes_work_in_python() -> Result<()> {
+        follow("recipes.py", &["python"])
+    }
+
+    #[test]
+    fn the_manuals_recipes_work_in_typescript() -> Result<()> {
+        follow("recipes.py", &["typescript"])
+    }
 }

@@ -108,7 +108,10 @@ def try_the_clouds(shell: Shell) -> None:
 
 
 def try_the_readme() -> None:
-    Path("agent/main.py").write_text(blocks("README.md", "python")[0])
+    Path("agent/readme.py").write_text(blocks("README.md", "python")[0])
+    # That import never returns. The template's own stay, so that the interpreter is not compiled again.
+    main = Path("agent/main.py")
+    main.write_text("import readme\n" + main.read_text())
     cli("build", "agent")
     cli("deploy", "agent/bedrock.toml")
     cli("start", "bedrock", "--name", "readme")
