@@ -55,8 +55,9 @@ fn commands(script: &str) -> Vec<Vec<String>> {
 fn fault_of(words: &[String], is_whole: bool) -> Option<String> {
     let error = Cli::command().try_get_matches_from(words).err()?;
     let is_wrong = match error.kind() {
-        ErrorKind::UnknownArgument | ErrorKind::InvalidSubcommand => {
-            !words.iter().any(|it| it.contains(['…', '[']) || it == "COMMAND")
+        ErrorKind::UnknownArgument => !words.iter().any(|it| it.contains(['…', '['])),
+        ErrorKind::InvalidSubcommand => {
+            words.iter().take(3).all(|it| it.starts_with(|c: char| c.is_lowercase() || c == '-'))
         }
         // A node's flags may come from variables.
         ErrorKind::MissingRequiredArgument => is_whole && words[1] != "node",
