@@ -14,7 +14,17 @@ the quick start needed a paid key and stopped before `trace` and `rollback`, and
 | Move the corners to a page of fine print | The count falls only on paper, and the page would go on growing. |
 | **Keep what changes what an author writes or types** | Chosen. Numbers went to one table in `docs/reference/limits.md`, promises were in `docs/guarantees.md` already, and the rest is listed below. |
 
-WORDS
+| Words, by `wc -w`, with code | Before | After |
+|---|--:|--:|
+| The index, the quick start and the concepts | 1,432 | 1,258 |
+| Writing an agent, and the three languages | 3,190 | 1,594 |
+| Calls, sub-agents, files and time | 3,277 | 1,699 |
+| Users, logins and the tutorial | 2,245 | 1,456 |
+| History, forks, upgrades and releases | 3,935 | 1,878 |
+| Recipes | 0 | 895 |
+| The new table of limits | 0 | 334 |
+| **All** | **14,079** | **9,114** |
+| The README | 619 | 550 |
 
 `variables.md` became a section of `upgrades.md`, since nobody needs one without the other. `concepts.md` defines twelve terms, and five more are defined where they are used: *fork*, *held*, *paused*, *ticket* and *in doubt*.
 The differences from native Python and Node.js were cut least, because a guarantee says that there are no others than the documents name.
@@ -67,3 +77,7 @@ All that a review had listed as missing from the dashboard and the chat page was
 - A long name was cut short in the table of programs, and still pushed the events' text off the page.
 - A turn whose answer went to two users showed each word twice, in a box of its own. Messages are now grouped by connection.
 - The Python template logged a traceback whenever a user's connection broke, which filled its page of output.
+
+Each kind of fault in stock libraries that the reviews had found has a fix and a test: [`fetch`'s errors and bodies](bugs/typescript-fetch-errors-and-byte-streams.md), [Gemini Live and Bedrock](bugs/typescript-gemini-and-bedrock-cannot-call.md),
+[E2B and Google's credentials](bugs/two-python-libraries-failed-the-build.md), [the client](bugs/the-client-differed-in-five-small-ways.md), [JWT keys](bugs/a-jwt-key-with-a-short-coordinate-locked-everybody-out.md) and [closed pipes](bugs/a-closed-pipe-was-a-panic.md).
+Six of the reviews' nine scripts held when run again. The three for `fetch`'s errors, its bodies and Bedrock timed out on a machine with a load of over 300, which shows nothing either way.
