@@ -55,3 +55,6 @@ Metrics that a crate registers for itself are listed by hand in its `counted_met
 
 The tarball was unpacked outside the checkout. With it, the Go template streamed 100 tokens through a `kill -9` of its executor, each once and from one request.
 On the same cluster, the opening examples of the guarantees, keys, teams, backup and the API ran, as did a drain and an anchor's replacement. The steps for several machines and for systemd were not run again.
+
+`cargo install --locked --git` built and installed in 53 CPU-minutes, and its binary wrote and built the Go template outside the checkout.
+One try of the tarball with `--replicated --tls` failed at a load average of about 450 on 22 cores: its metadata nodes had not found each other after 120 s. Starvation is the likely cause, but the logs were not kept.
