@@ -68,6 +68,8 @@ The endpoints are from AWS's and Google's documentation. Nothing was run against
 - The quick start's blocks run in one shell, but for `cargo build`. The same test runs the README's agent, and the manifests for Bedrock and Vertex with a change of key.
 - One server for each language is put together from the counter, the sub-agent, the alarm and the recipes. Its executor is killed while it awaits an approval and a command.
 
+The three servers' tests take 40 to 150 s of CPU each, most of it to compile. On a crowded machine, the one for Go has passed five times, and those for Python, TypeScript and the quick start twice each, which is too few to call them steady.
+
 The first run found a fault in a page: the sub-agent's `httpx.put` has a default timeout of 5 s, which a child's first start outlasted on a busy machine. The operators' commands are only parsed. The fragments on the languages' pages and the two handlers in `upgrades.md` are not run.
 
 ## The pages, and stock libraries
