@@ -32,6 +32,7 @@ is written when its decision is made, so its figures are of that day. Current on
 **The documents**
 - [The manual's shape](the-manuals-shape.md)
 - [The manual for authors, cut by a third](the-manual-for-authors.md)
+- [The manual's shape](the-manuals-shape.md), and [a newcomer follows it](a-newcomer-follows-the-manual.md)
 - [The operators' pages, and a generated reference](a-generated-reference.md), and [scheduling tests by module](tests-by-module.md)
 
 **Operating a fleet**
