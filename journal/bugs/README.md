@@ -298,6 +298,7 @@ The independent reviews that found these were made by models.
 - [A stop gave up closed requests in an outage](a-stop-gave-up-closed-requests-in-an-outage.md)
 - [`trace` showed a part of an answer as the whole](trace-showed-a-part-as-the-whole.md)
 - [`trace` called a turn lost whose segment had just been merged](trace-called-a-merged-segment-lost.md)
+- [A drain invites a request again that its program has had](a-drain-invites-a-request-again.md)
 - [One piece of a base waited for minutes](one-piece-of-a-base-waited-for-minutes.md)
 - [One long turn made an idle executor refuse](one-long-turn-made-an-idle-executor-refuse.md)
 - [A rewrite after a failed read was not read again](rewrite-after-a-failed-read-was-not-read-again.md)
