@@ -37,6 +37,10 @@ const GIVES_FOR: Duration = Duration::from_secs(10);
 const SILENCE_REMEMBERED_FOR: Duration = Duration::from_mins(10);
 /// The placer is asked about no more of one executor's programs for each move.
 const CANDIDATES_MAX: usize = 16;
+/// Among so many awake programs, having been moved lately is no sign that one has brought the overload with it.
+const CROWD_MIN: usize = 32;
+/// Such a program may move again after this long, if its executor is past its capacity and no other can go.
+const STAYS_IN_CROWD_FOR: Duration = GIVES_FOR;
 
 #[derive(Default)]
 pub struct LoadSharing {
@@ -147,6 +151,12 @@ fn next_move<'a>(
     let free = || running().filter(|it| may_shed_for_cpu(it, fleet, now));
     // A program whose copy is there already costs the giver least.
     let candidates = free().filter(|it| it.has_copy_on(taker)).chain(free());
+    // One that was filled by moves, and has slowed down since, would otherwise have nothing to give for minutes.
+    let is_crowded = giver.history.is_past_capacity() && giver.awake() >= CROWD_MIN;
+    let recent = running().take_while(|_| is_crowded).filter(|it| {
+        it.may_move(now) && !it.came_here_within(STAYS_IN_CROWD_FOR, Ending::Shed, &fleet.wall, now)
+    });
+    let candidates = candidates.chain(recent);
     let needs = || Needs { only: Some(taker), room: Some(room), ..Needs::at_worst(Fitness::Good) };
     let mut wishes =
         candidates.take(CANDIDATES_MAX).map(|it| Wish::to_move(it, Ending::Shed, needs()));

@@ -115,6 +115,22 @@ fn a_new_executor_soon_carries_its_share_of_an_overload_and_then_nothing_moves()
 }
 
 #[test]
+fn an_executor_that_was_filled_by_moves_gives_programs_back_when_it_is_overloaded() {
+    let mut world = World::with_programs(1, 1, 200);
+    pass_with_demand(&mut world, 7, 30);
+    world.boot("e1", "r1");
+    pass_with_demand(&mut world, 7, 40);
+    let moved = BTreeSet::from_iter(world.node("e1").running().map(|it| it.program));
+    assert!(moved.len() >= 85, "{}", moved.len());
+    for _ in 0..20 {
+        world.measure_loads(|id| if moved.contains(&id) { 13 } else { 1 });
+        world.pass(secs(1));
+    }
+    let load = world.node("e1").vitals.pressure.load.ratio();
+    assert!(load <= 1.0, "{load}");
+}
+
+#[test]
 fn a_new_executor_gets_its_share_of_a_cluster_with_room_to_spare_but_not_of_an_idle_one() {
     for (permille, share) in [(5, 58..=70), (1, 0..=0)] {
         let mut world = World::with_programs(2, 2, 200);
