@@ -102,7 +102,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md)†, [the newest parts first](newest-parts-first.md), [zones](standbys-and-zones.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
 - [Real agents in the lab](real-agents-in-the-lab.md)
 - [The full load](the-full-load.md), with the table of where its time goes, and [a cheaper lab](a-cheaper-lab.md) for it
-- [The full load with default settings](the-full-load-with-default-settings.md)
+- [The full load with default settings](the-full-load-with-default-settings.md), and [the sizing table](sizing.md)
 - [Losing a full rack](losing-a-full-rack.md), [three misses of failover](three-misses-of-failover.md), and [a zone full of sleepers](a-zone-full-of-sleepers.md)
 - [A rack's commit, its verdict and its heirs](a-racks-commit.md), [losing a full rack again](losing-a-full-rack-again.md), and [the leader and twenty executors](the-leader-and-twenty-executors.md)
 - [Failing over a slow executor](slow-executors.md)

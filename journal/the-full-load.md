@@ -1,6 +1,6 @@
 # The full load
 
-2027-01-10
+2027-01-10. [A later run](the-full-load-with-default-settings.md) held with the default settings.
 
 **The fleet carried 40,000 programs at 7.4 million events a second, but not with the default settings.** With those it [evicted healthy executors until it stood still](bugs/a-full-fleet-evicts-itself.md).
 With 5 s before an eviction, the typical event took 80 ms and the slowest 1% over 700, and a rack's programs were live 0.7 s after that timeout, or 2.4 s at worst. The aims of 50 ms and 1 s are missed.
@@ -176,7 +176,7 @@ To tell handshakes from the loop, have each lab keep one connection for all its 
 
 ## What stands in the way
 
-1. **A busy leader stops reading executors' connections, and evicts them for the silence.** Nothing else matters at this size until that is mended. See [the bug](bugs/a-full-fleet-evicts-itself.md).
-2. **Dials that give up on a server which is busy with handshakes.** That is mended for [the metadata nodes](bugs/redials-keep-the-metadata-nodes-busy.md), and open for [anchors](bugs/an-anchor-never-finishes-a-fleets-handshakes.md).
+1. **A busy leader stops reading executors' connections, and evicts them for the silence.** That has since been mended. See [the bug](bugs/a-full-fleet-evicts-itself.md).
+2. **Dials that give up on a server which is busy with handshakes.** That is mended for [the metadata nodes](bugs/redials-keep-the-metadata-nodes-busy.md) and for [anchors](bugs/an-anchor-never-finishes-a-fleets-handshakes.md).
 3. **The tail is the hosts'.** No machine that loses half its time can meet 50 ms, and a user cannot be moved off a slow anchor. The aim needs better machines to be tested at all.
 4. **CPU is three times its limit,** and three quarters of it is in workers and executors. In the tenth, the allocator had an eighth of an executor's own time.

@@ -139,6 +139,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Executors and controllers
 
+- [An executor that moves had filled could give nothing away](an-executor-that-moves-had-filled-could-give-nothing.md)
+- [`status` cannot count a large journal's copies](status-cannot-count-a-large-journals-copies.md), which is open
 - [A new cluster was made over an old one, and destroyed it](a-new-cluster-was-made-over-an-old-one.md)
 - [After a power cut, two of three journal or metadata nodes are not enough](a-power-cut-needs-every-node.md)
 - [Sleepers that came from the store piled up in memory, and a wake waited behind them all](adopted-sleepers-pile-up-in-memory.md)

@@ -141,3 +141,5 @@ Nothing was changed for this. It takes the loss of a program's owner and both st
 **Tests.** `a_leader_with_more_lists_than_it_can_read_evicts_only_an_executor_that_fails_and_as_quickly`, `an_executors_leftovers_do_not_wait_for_other_nodes_lists`, those of `lists.rs`, and `executors_of_several_racks_that_go_mute_in_turn_are_given_the_benefit_of_the_doubt`.
 
 The first storm also showed that [a lender's broken connection was called corruption](a-lost-lender-was-called-corruption.md).
+
+**On the fleet,** [the full load then ran with the default settings](../the-full-load-with-default-settings.md), and no eviction set another off.

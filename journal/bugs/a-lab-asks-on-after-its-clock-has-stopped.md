@@ -15,3 +15,5 @@ It also meant that the watch asked as fast as it could once checkpoints existed,
 A lone lab still uses `inspect`, because it also drives releases whose listings have no sizes.
 
 **Test.** `nothing_is_asked_once_the_clock_has_stopped_though_every_answer_would_be_yes`.
+
+**On the fleet,** all 60 labs then [verified their heaps](../the-full-load-with-default-settings.md) within 4 s, twice.

@@ -24,3 +24,5 @@ Nobody had chosen P-384: it is the default of the library that makes our certifi
 
 **Tests.** `a_fleet_gets_through_to_a_slow_anchor_at_its_first_dial`, `a_handshake_is_answered_while_its_listeners_thread_does_other_work`, `a_new_machine_works_with_the_p384_keys_of_an_older_cluster`
 and `an_anchor_that_has_handed_over_hangs_up_on_callers_that_it_will_never_accept`.
+
+**On the fleet,** 300 executors and 60 anchors then [started at once](../the-full-load-with-default-settings.md#the-method) twice, and were green after 21 and 26 s. The changes were not measured apart.
