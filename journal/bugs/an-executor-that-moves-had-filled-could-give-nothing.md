@@ -9,6 +9,8 @@ A program that was moved for load stayed for ten minutes, so that one which brin
 **Fix.** An executor that is past its capacity, with 32 or more programs awake, may also give those that came over 10 s ago, once it has no others to give. A lone program that overloads its executor still stays, since its neighbours leave first.
 A shorter stay for all was not chosen, because that program would then wander.
 
+An executor that has been evicted twice in ten minutes, as this one was, now also gets no moves for load.
+
 **What is left.** The fix has not been run on real machines. An executor with fewer programs, all newly moved, still keeps them.
 
 **Test.** `an_executor_that_was_filled_by_moves_gives_programs_back_when_it_is_overloaded`.
