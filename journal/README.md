@@ -115,7 +115,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
 - [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)†
 - [Upgrading a program](upgrading-programs.md)†, [keeping its files](files-across-upgrades.md), [carrying its variables](carrying-variables.md), and [forking one](forking-programs.md)†
-- [Rollouts in the controller](rollouts.md), [canaries](canaries.md) and [rollbacks](rollbacks.md)
+- [Rollouts in the controller](rollouts.md), [canaries](canaries.md) and [rollbacks](rollbacks.md), and [all three at their full sizes](releases-at-full-size.md)
 - [The leader in parts, and one placer](controller-parts-and-one-placer.md)
 
 **Cost and scale**

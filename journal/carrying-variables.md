@@ -69,10 +69,10 @@ These are single runs of a test build with two executors, on 22 cores that other
 | 60 in Python: the template, LangGraph, and OpenAI's Agents SDK behind FastAPI | 26 s | 35 s | 2 s | All |
 | 40 in TypeScript: LangGraph, and Vercel's AI SDK behind Express and `ws` | 24 s | 41 s | 1 s | All |
 
-**The aim of 1,000 in each language within two minutes has not been measured.** A run of 1,000 was stopped while its agents were starting, when the disk had 9 GB left. The Python run's cluster took 5 GB, of which 1.4 GB were its executors' modules.
+[With 1,000 in each language](releases-at-full-size.md), on a quiet machine, it took 53 s in Python and 70 s in TypeScript. A later trial of TypeScript found [six kinds of state that were not seen](bugs/state-that-an-upgrade-did-not-see.md).
 
 ## What is left
 
 - A program whose old code has handlers needs them in the new code too.
-- A rollback refuses if the release has added a variable that is not in `drop`. To leave it behind would also lose a conversation that the release had renamed without saying so.
+- A rollback refuses if the release has added a variable that is not in `drop`. To leave it behind would also lose a conversation that the release had renamed without saying so. Deploying the same code again with a longer `drop` lets it pass, and the error now says that.
 - TypeScript cannot carry instances of a library's classes, such as LangChain's messages in an array. LangGraph's saver holds bytes, and can be.

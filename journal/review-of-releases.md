@@ -42,7 +42,7 @@ It was the same whether or not the programs took revision 3, and if that changed
 
 ### A wrong count
 
-A rollout of six programs once printed "4 of 7" as its progress. Its last line and `apps` were right. That was the app's sixth revision, after four rollback commands, with no fault under way. It was not seen again.
+A rollout of six programs once printed "4 of 7" as its progress. Its last line and `apps` were right. That was the app's sixth revision, after four rollback commands, with no fault under way. It was not seen again, and has [since been explained](bugs/a-rollout-counted-seven-of-six.md).
 
 ## What held
 

@@ -38,9 +38,9 @@ One run, of 1,000 TypeScript programs with handlers on three executors with embe
 
 With the sleepers' rig (`--release rollbacks`), at a load average of about 170, `rollback --keep-state` brought 1,000 killed C programs back in 50 s. That run was cut short during its second rollback.
 
-The first run showed that a rollback was paced as background work, though its users are down. It now takes four programs on each executor whatever the load. What that gains has not been measured.
+The first run showed that a rollback was paced as background work, though its users are down. It now takes four programs on each executor whatever the load. [On a quiet machine](releases-at-full-size.md#rollbacks-of-1000), 1,000 then came back in 30 s.
 While the executors had no room for copies, a few programs could not hand over for 40 s. They were listed as waiting, and the one that was followed got the old code with no further command.
 
 A call that new code makes as it takes over counts as a timer's turn. So `--rewind` leaves every program of such a release paused, until `release`. Marking that first wake as a start would avoid it, and has not been tried.
 
-An independent review found that a rollback went to a revision which had been deployed and never rolled out, and whose handlers emptied the state. A deploy now keeps the way back if no program has the code that it replaces. If even one has, or the deploy is a canary, that revision is still where a rollback goes.
+An independent review found that a rollback went to a revision which had been deployed and never rolled out, and whose handlers emptied the state. A deploy now keeps the way back if no program has the code that it replaces. If even one has, or the deploy is a canary, that is still the revision before, and a rollback [refuses to give it to programs that came from another](bugs/a-deploy-closed-the-way-back.md).

@@ -27,7 +27,7 @@ The scenario `Releases` ships a sound, a fatal or a forgetful release, as a roll
 
 ## Measured
 
-`python3 -m sleepers .. --programs 1000 --executors 3 --anchors 2 --store files --rest store --release rollout`, once, in the test profile's build, at a load average of 200 on 22 cores from other work. **The aim names 100,000 sleepers, and that has not been run.**
+`python3 -m sleepers .. --programs 1000 --executors 3 --anchors 2 --store files --rest store --release rollout`, once, in the test profile's build, at a load average of 200 on 22 cores from other work. [The run with 100,000](releases-at-full-size.md#a-rollout-of-100000-sleepers) came later.
 
 The leader was stopped after a third. All 1,000 long sleepers had the new code after 80 s, with their counts intact. Each leader spent 15 s on its first three programs, which make no call, and the pace after that was about 35 a second.
 Fifty users of another app had a p99 of 75 ms, against 45 ms before, and the worst wait was 369 ms.

@@ -26,6 +26,8 @@ A factory that has run twice has two variables of one name. To pair them by thei
 
 The rewriting was run over 479 files of five packages and of this repository. It declared 765 locals, and every result still parsed.
 
+On a cluster, an agent with a factory in another file, a `main()` and a class then went through a dry run, a refused rename, a wait for an approval, an upgrade, a crash and a rollback, and kept all its state.
+
 **Tests.** Three new cases in `languages/typescript/carrying.mjs`, and two in `languages/python/carrying.py`.
 
 ## What is left

@@ -243,9 +243,15 @@ impl Report {
         }
         let failed = self.failed.len() as u64 + self.unlisted_failures;
         let left_alone = self.left_alone.len();
+        let help = match self.is_rollback {
+            true => {
+                "\nhelp: to leave a variable behind, add it to `drop`, deploy the newer code again, and repeat this"
+            }
+            false => "",
+        };
         ensure!(
             failed == 0 && left_alone == 0,
-            "{failed} programs failed to take revision {}, and {left_alone} have no state handler",
+            "{failed} programs failed to take revision {}, and {left_alone} have no state handler{help}",
             self.revision
         );
         Ok(())
