@@ -1,5 +1,6 @@
 """One run: a cluster with its users, cut into phases, each of which becomes a row of the report."""
 
+import shutil
 import statistics
 import time
 from dataclasses import asdict, dataclass, field
@@ -34,6 +35,9 @@ class Phase:
     # At its end.
     programs: dict[str, int]
     problems: list[str]
+    # In GB: the cluster's files, which are in memory, and the least that the machine had left.
+    files_gb: float
+    available_gb: float
 
 
 @dataclass
@@ -48,10 +52,11 @@ class Run:
         self.generator.offer(group, per_second)
 
     def phase(self, label: str, seconds: float, group: str = "main") -> Phase:
-        since, before, samples = time.time(), _ticks(), []
+        since, before, samples, available = time.time(), _ticks(), [], _memory_gb("MemAvailable")
         while (left := since + seconds - time.time()) > 0:
             time.sleep(min(left, SAMPLE_EVERY_S))
             samples.append(self.cluster.loads())
+            available = min(available, _memory_gb("MemAvailable"))
         until, after = time.time(), _ticks()
 
         def busy(cores: list[int]) -> float:
@@ -63,8 +68,13 @@ class Run:
         cores = self.cluster.cores | {"shared": self.cluster.shared}
         shares = {name: busy(its) for name, its in cores.items()}
         programs, problems = self.cluster.programs_by_executor(), self.cluster.problems()
-        self.phases.append(it := Phase(label, group, since, until, loads, shares, programs, problems))
-        say(f"{label}: load {loads.get('cluster', 0):.2f}; {'; '.join(problems)[:400] or 'green'}")
+        files = shutil.disk_usage(self.cluster.folder).used / 1e9
+        it = Phase(label, group, since, until, loads, shares, programs, problems, files, available)
+        self.phases.append(it)
+        say(
+            f"{label}: load {loads.get('cluster', 0):.2f}; {files:.1f} GB of files;"
+            f" {available:.0f} GB available; {'; '.join(problems)[:400] or 'green'}"
+        )
         return it
 
     def finish(self) -> Record:
@@ -103,3 +113,8 @@ def _ticks() -> dict[int, tuple[int, int]]:
     rows = [it.split() for it in Path("/proc/stat").read_text().splitlines()[1:]]
     ticks = {int(it[0][3:]): list(map(int, it[1:9])) for it in rows if it[0].startswith("cpu")}
     return {core: (it[3] + it[4], sum(it)) for core, it in ticks.items()}
+
+
+def _memory_gb(name: str) -> float:
+    lines = Path("/proc/meminfo").read_text().splitlines()
+    return next(int(it.split()[1]) for it in lines if it.startswith(f"{name}:")) * 1024 / 1e9
