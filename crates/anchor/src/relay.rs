@@ -8,7 +8,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::timeouts::ADMISSION_WAIT_MAX;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -331,7 +330,7 @@ fn limit(
     match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
         _ if stream.is_cut() => Limit::Close,
         _ if stream.is_waiting() && !stream.is_orphaned() => Limit::Admission(if reading {
-            ADMISSION_WAIT_MAX.saturating_sub(waited)
+            stream.patience().saturating_sub(waited)
         } else {
             HUNG_UP_WAIT_MAX
         }),

@@ -94,8 +94,9 @@ pub enum ToAnchor {
     LookedUp(Box<LookedUp>),
     /// The leader's secrets and logins, first on each link and whenever they change.
     Credentials(EncryptedCredentials),
-    /// Whether new requests must wait for `LetIn`. On a new link they need not, until this says so.
-    AskFirst(bool),
+    /// Whether new requests must wait for `LetIn`, and for how long before they are refused. On a new link they
+    /// need not, until this says so.
+    AskFirst(Option<std::time::Duration>),
     /// The answer to `Waiting`. It says nothing of the program's state, so it does not pass the gate.
     LetIn(ProgramId),
     /// The leader's answer to `Errand`.

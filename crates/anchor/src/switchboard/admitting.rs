@@ -11,11 +11,11 @@ use super::{LinkId, Slot, Switchboard};
 impl Switchboard {
     /// Announces a user's stream, or else has it wait.
     pub(super) fn offer(&mut self, link: LinkId, slot: Slot) {
-        let asks_first = self.links.get(link).is_some_and(|it| it.asks_first);
+        let patience = self.links.get(link).and_then(|it| it.patience);
         let stream = &mut self.streams[slot.0];
         let (id, serial) = (stream.program, stream.serial);
-        if asks_first && stream.may_be_refused() {
-            stream.set_waiting(true);
+        if patience.is_some() && stream.may_be_refused() {
+            stream.set_waiting(patience);
             self.record(id).waiting.insert(serial);
             return self.links.notify(link, FromAnchor::Waiting(id, true));
         }
@@ -56,7 +56,7 @@ impl Switchboard {
     pub(super) fn suspend_waits(&mut self, id: ProgramId) {
         let Some(program) = self.programs.get_mut(&id) else { return };
         for serial in std::mem::take(&mut program.waiting) {
-            self.streams[program.streams[&serial].0].set_waiting(false);
+            self.streams[program.streams[&serial].0].set_waiting(None);
         }
     }
 

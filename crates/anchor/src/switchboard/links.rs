@@ -51,8 +51,8 @@ pub struct Link {
     is_doubted: bool,
     has_leader: bool,
     pub pace: Pace,
-    /// Whether its executor wants new requests to wait for its word.
-    pub asks_first: bool,
+    /// How long new requests may wait for its executor's word, if that wants them to.
+    pub patience: Option<Duration>,
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.

@@ -287,7 +287,7 @@ impl Switchboard {
             ToAnchor::Fates(fates) => {
                 fates.into_iter().for_each(|(id, it)| self.handle_fate(id, it))
             }
-            ToAnchor::AskFirst(asks_first) => self.links.get(link)?.asks_first = asks_first,
+            ToAnchor::AskFirst(patience) => self.links.get(link)?.patience = patience,
             ToAnchor::LetIn(id) => self.handle_let_in(link, id),
             ToAnchor::Ping { echo, has_leader } => self.links.handle_ping(link, echo, has_leader),
             ToAnchor::Pace(pace) => self.links.get(link)?.pace = pace,
@@ -605,7 +605,7 @@ impl Switchboard {
     /// Opens a user's stream towards a program that has admitted none of it.
     fn announce(&mut self, link: LinkId, slot: Slot) {
         let stream = &mut self.streams[slot.0];
-        stream.set_waiting(false);
+        stream.set_waiting(None);
         if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut()
             && !claim::complete(claim, stream.first_asked, self.programs[&stream.program].resume_ms)
         {

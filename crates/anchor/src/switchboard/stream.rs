@@ -119,6 +119,9 @@ pub struct Stream {
     #[serde(skip)]
     pub(super) has_told_loss: bool,
     queueing: Queueing,
+    /// After a handover, its executor says so again.
+    #[serde(skip)]
+    patience: Duration,
     /// Whether its socket was dropped for its user's silence.
     #[serde(skip)]
     is_silent: bool,
@@ -371,6 +374,11 @@ impl Stream {
         self.queueing == Queueing::Waiting
     }
 
+    /// How long in all it may wait for that.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
     /// Ends that wait, if it is not over. No program will hear of the stream.
     pub fn refuse(&mut self) {
         if self.is_waiting() && !self.is_cut() {
@@ -418,6 +426,7 @@ impl Stream {
             continuity: Continuity::Ends,
             has_told_loss: false,
             queueing: Queueing::No,
+            patience: Duration::ZERO,
             is_silent: false,
             first_asked: None,
             is_admitted: false,
@@ -449,8 +458,9 @@ impl Stream {
         is_new && !self.is_announced()
     }
 
-    pub(super) fn set_waiting(&mut self, is_waiting: bool) {
-        self.queueing = if is_waiting { Queueing::Waiting } else { Queueing::No };
+    pub(super) fn set_waiting(&mut self, patience: Option<Duration>) {
+        self.queueing = if patience.is_some() { Queueing::Waiting } else { Queueing::No };
+        self.patience = patience.unwrap_or_default();
         self.wake();
     }
 

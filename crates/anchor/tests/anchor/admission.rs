@@ -5,6 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::Frame;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening};
+use driftwood_protocol::timeouts::ADMISSION_WAIT_MAX;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -14,13 +15,13 @@ use crate::tunnels::Tunnel;
 
 async fn busy_executor(rig: &Rig) -> Executor {
     let link = rig.link().await;
-    link.to_anchor.send(ToAnchor::AskFirst(true)).unwrap();
+    link.to_anchor.send(ToAnchor::AskFirst(Some(ADMISSION_WAIT_MAX))).unwrap();
     Executor::start(link).await
 }
 
 async fn come_back_busy(executor: &mut Executor, rig: &Rig) {
     let link = rig.link().await;
-    link.to_anchor.send(ToAnchor::AskFirst(true)).unwrap();
+    link.to_anchor.send(ToAnchor::AskFirst(Some(ADMISSION_WAIT_MAX))).unwrap();
     executor.resume(link).await;
 }
 
@@ -39,6 +40,17 @@ async fn a_request_waits_four_seconds_in_all_through_a_failover_and_a_replaced_a
     come_back_busy(&mut executor, &rig).await;
     assert!(user.read_head().await.starts_with("HTTP/1.1 503"));
     assert_eq!(began.elapsed().as_secs(), 14);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_waits_no_longer_than_its_executor_says() {
+    let rig = Rig::on_pipes().await;
+    let link = rig.link().await;
+    link.to_anchor.send(ToAnchor::AskFirst(Some(Duration::from_secs(1)))).unwrap();
+    let _executor = Executor::start(link).await;
+    let (mut user, began) = (rig.get().await, Instant::now());
+    assert!(user.read_head().await.starts_with("HTTP/1.1 503"));
+    assert_eq!(began.elapsed().as_secs(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftwood_protocol::ProgramId;
 
 /// The line does not move once its oldest turn has waited this long.
-const STANDING_AFTER: Duration = Duration::from_millis(1_500);
+const STANDING_AFTER: Duration = Duration::from_secs(1);
 const OLDEST_ONE_IN: u32 = 10;
 
 /// Since when a program has waited.

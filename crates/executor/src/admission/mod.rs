@@ -42,6 +42,9 @@ pub use self::shared::{SharedAdmission, counted_metrics};
 const ASKING_LOAD: f64 = 0.5;
 /// They go on with that for so long, since it costs only a round trip.
 const ASKING_LASTS: Duration = Duration::from_secs(10);
+/// Under lasting overload a request is refused this soon. A turn that began later would be late for its user,
+/// and retries that wait long keep an executor full long after a spike.
+const CROWDED_WAIT: Duration = Duration::from_millis(1_500);
 /// A user who comes back this soon after a refusal keeps its age. As the newest, retries would take the
 /// places of turns that can still be on time.
 const RETRY_WITHIN: Duration = RETRY_AFTER.saturating_mul(2);
@@ -105,6 +108,8 @@ pub struct Admission {
     contention: Contention,
     sampled_at: Duration,
     asks_until: Duration,
+    /// Since when some turn or other has been waiting for room.
+    line_since: Option<Duration>,
     /// The last shortage other than of cores that has held a turn back, and when.
     shortage: Option<(Shortage, Duration)>,
     admitted: VecDeque<Admitted>,
@@ -132,6 +137,7 @@ impl Admission {
             contention: Contention::default(),
             sampled_at,
             asks_until,
+            line_since: None,
             shortage,
             admitted,
             quota_places: TurnPlaces::default(),
@@ -242,9 +248,15 @@ impl Admission {
         self.admitted.pop_front()
     }
 
-    /// Whether anchors must ask before they announce a request.
-    pub fn asks_first(&self, now: Duration) -> bool {
-        now < self.asks_until
+    /// How long a request may wait, if anchors must ask before they announce it. A burst gets all the time
+    /// that there is. A line that outlasts that is no burst.
+    pub fn patience(&self, now: Duration) -> Option<Duration> {
+        let is_crowded = self.line_since.is_some_and(|since| now >= since + ADMISSION_WAIT_MAX);
+        (now < self.asks_until).then_some(if is_crowded {
+            CROWDED_WAIT
+        } else {
+            ADMISSION_WAIT_MAX
+        })
     }
 
     /// Whether it needs samples more often than once in a [`WINDOW`].
@@ -298,6 +310,7 @@ impl Admission {
             self.occupy(now, program, Seat { stage: Stage::UnderWay, ..seat });
         }
         let first = self.lines().next().map(|it| self.room.lack(&it.appetite, true));
+        self.line_since = first.and(self.line_since.or(Some(now)));
         if let Some(lack) = first {
             self.asks_until = now + ASKING_LASTS;
             self.shortage =

@@ -43,7 +43,7 @@ impl SharedAdmission {
         let mut admission = self.admission.lock();
         let (now, was_busy) = (self.clock.uptime(), admission.is_busy());
         let result = act(&mut admission, now);
-        self.links.set_asks_first(admission.asks_first(now));
+        self.links.set_patience(admission.patience(now));
         while let Some(Admitted { program, app, waited }) = admission.poll_admitted() {
             WAITS.with_label_values(&[&*app]).observe(waited.as_secs_f64());
             self.links.post(program, Mail::LetIn);

@@ -132,6 +132,17 @@ fn at_twice_the_capacity_the_cores_are_just_full_and_nine_turns_in_ten_begin_on_
 }
 
 #[test]
+fn requests_are_refused_sooner_only_while_the_line_outlasts_a_burst() {
+    let mut rig = Rig::new();
+    rig.ask("app", ANSWER, 200);
+    let patiences = [70, 20, 150].map(|steps| {
+        rig.play(steps, |_, _| {});
+        rig.admission.patience(rig.now)
+    });
+    assert_eq!(patiences, [ADMISSION_WAIT_MAX, CROWDED_WAIT, ADMISSION_WAIT_MAX].map(Some));
+}
+
+#[test]
 fn a_burst_of_turns_far_dearer_than_the_apps_last_does_not_swamp_the_cores() {
     let mut rig = Rig::new();
     let cheap = Work { cores: 0.001, lasts: seconds(1), ..ANSWER };
@@ -204,7 +215,10 @@ fn a_limit_counts_turns_that_were_never_asked_for_and_its_waits_are_no_load() {
     rig.admission.set_limit(rig.now, "app", Some(0));
     rig.admission.handle_stage(rig.now, called_by_parent, "app", Stage::Idle);
     rig.play(400, |_, _| {});
-    assert_eq!((rig.admission.counts("app"), rig.admission.asks_first(rig.now)), ((0, 2), true));
+    assert_eq!(
+        (rig.admission.counts("app"), rig.admission.patience(rig.now)),
+        ((0, 2), Some(ADMISSION_WAIT_MAX))
+    );
     rig.admission.set_limit(rig.now, "app", None);
     assert_eq!(rig.admission.counts("app"), (2, 0));
 }
