@@ -110,6 +110,7 @@ pub struct Admission {
     asks_until: Duration,
     /// Since when some turn or other has been waiting for room.
     line_since: Option<Duration>,
+    total: (u64, u64),
     /// The last shortage other than of cores that has held a turn back, and when.
     shortage: Option<(Shortage, Duration)>,
     admitted: VecDeque<Admitted>,
@@ -138,6 +139,7 @@ impl Admission {
             sampled_at,
             asks_until,
             line_since: None,
+ total: (0, 0),
             shortage,
             admitted,
             quota_places: TurnPlaces::default(),
@@ -244,6 +246,10 @@ impl Admission {
         self.contention.precedence(now, app)
     }
 
+    pub fn trace(&self) -> String {
+        format!("{:.2} {} {} {} {}", self.room.load(), self.places.len(), self.lines().map(|it| it.line.len()).sum::<usize>(), self.total.0, self.total.1)
+    }
+
     pub fn poll_admitted(&mut self) -> Option<Admitted> {
         self.admitted.pop_front()
     }
@@ -253,7 +259,7 @@ impl Admission {
     pub fn patience(&self, now: Duration) -> Option<Duration> {
         let is_crowded = self.line_since.is_some_and(|since| now >= since + ADMISSION_WAIT_MAX);
         (now < self.asks_until).then_some(if is_crowded {
-            CROWDED_WAIT
+Duration::from_secs_f64(crate::knobs::get("cw", CROWDED_WAIT.as_secs_f64()))
         } else {
             ADMISSION_WAIT_MAX
         })
@@ -301,8 +307,10 @@ impl Admission {
             let seat = self.vacate(now, program).expect("it has a ticket");
             let app = self.apps.entry(seat.app.clone()).or_default();
             app.line.handle_served();
+            self.total.0 += 1;
             if let Stage::Waiting { is_asleep: true, .. } = seat.stage {
                 app.appetite.handle_wake();
+                self.total.1 += 1;
                 self.contention.handle_wake(seat.app.clone());
             }
             let (app, waited) = (seat.app.clone(), now.saturating_sub(seat.asked_at));
