@@ -155,6 +155,8 @@ def main() -> None:
         args.out.write_text(json.dumps(kept | {"rows": rows, "broken": broken, **summary}))
     if broken:
         sys.exit(f"error: promises were broken: {broken}")
+    if run.has_lacked_memory():
+        sys.exit("error: the machine ran out of memory, so these figures are not the cluster's")
     print(f"all {len(record.tries)} tries were checked")
 
 

@@ -16,6 +16,7 @@ from .generator import Generator
 SAMPLE_EVERY_S = 1
 # How long users get to finish after the last phase.
 SETTLE_S = 40
+SPARE_MEMORY_MIN = 0.05
 
 HEADING = (
     f"{'':>16} offered   good  since refused hung up unsent tokens/s    p50    p99  503 in silence"
@@ -76,6 +77,11 @@ class Run:
             f" {available:.0f} GB available; {'; '.join(problems)[:400] or 'green'}"
         )
         return it
+
+    def has_lacked_memory(self) -> bool:
+        """Whether the machine was nearly full. The kernel then holds up every process on it."""
+        least = min(it.available_gb for it in self.phases)
+        return least < SPARE_MEMORY_MIN * _memory_gb("MemTotal")
 
     def finish(self) -> Record:
         for group in self.rates:

@@ -72,7 +72,8 @@ impl GuestQueue {
     /// A guest that has not answered from one sample to the next loses its place. It may be waiting for a page.
     pub fn handle_sample(&self, now: Duration, load: Load) {
         let state = &mut *self.state.lock();
-        state.woken_max = (crate::knobs::get("wk", WOKEN_PER_CORE as f64) * state.cores as f64) as usize;
+        state.woken_max =
+            (crate::knobs::get("wk", WOKEN_PER_CORE as f64) * state.cores as f64) as usize;
         if load.ratio() >= crate::knobs::get("ql", QUEUEING_LOAD) {
             state.used_until = now + QUEUEING_LASTS;
         }

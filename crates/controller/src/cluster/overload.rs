@@ -6,8 +6,8 @@ use super::Cluster;
 use super::names::Names;
 use crate::view::{Problem, ProblemKind as Kind};
 
-/// Turns wait for less than this whenever several come at once.
-const WAIT_SHOWN_FROM_MS: u64 = 2_000;
+/// Turns wait for less than this whenever several come at once. Under lasting overload, requests wait little longer.
+const WAIT_SHOWN_FROM_MS: u64 = 1_200;
 
 impl Cluster {
     /// How many turns wait for room in the whole cluster, and how long the oldest has.

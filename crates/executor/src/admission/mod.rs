@@ -139,7 +139,7 @@ impl Admission {
             sampled_at,
             asks_until,
             line_since: None,
- total: (0, 0),
+            total: (0, 0),
             shortage,
             admitted,
             quota_places: TurnPlaces::default(),
@@ -247,7 +247,14 @@ impl Admission {
     }
 
     pub fn trace(&self) -> String {
-        format!("{:.2} {} {} {} {}", self.room.load(), self.places.len(), self.lines().map(|it| it.line.len()).sum::<usize>(), self.total.0, self.total.1)
+        format!(
+            "{:.2} {} {} {} {}",
+            self.room.load(),
+            self.places.len(),
+            self.lines().map(|it| it.line.len()).sum::<usize>(),
+            self.total.0,
+            self.total.1
+        )
     }
 
     pub fn poll_admitted(&mut self) -> Option<Admitted> {
@@ -259,7 +266,7 @@ impl Admission {
     pub fn patience(&self, now: Duration) -> Option<Duration> {
         let is_crowded = self.line_since.is_some_and(|since| now >= since + ADMISSION_WAIT_MAX);
         (now < self.asks_until).then_some(if is_crowded {
-Duration::from_secs_f64(crate::knobs::get("cw", CROWDED_WAIT.as_secs_f64()))
+            Duration::from_secs_f64(crate::knobs::get("cw", CROWDED_WAIT.as_secs_f64()))
         } else {
             ADMISSION_WAIT_MAX
         })
@@ -305,17 +312,19 @@ Duration::from_secs_f64(crate::knobs::get("cw", CROWDED_WAIT.as_secs_f64()))
     fn admit(&mut self, now: Duration) {
         while let Some(program) = self.next(now) {
             let seat = self.vacate(now, program).expect("it has a ticket");
-            let app = self.apps.entry(seat.app.clone()).or_default();
+            let (name, stage) = (seat.app.clone(), seat.stage);
+            let waited = now.saturating_sub(seat.asked_at);
+            self.admitted.push_back(Admitted { program, app: name.clone(), waited });
+            self.occupy(now, program, Seat { stage: Stage::UnderWay, ..seat });
+            let app = self.apps.entry(name.clone()).or_default();
             app.line.handle_served();
             self.total.0 += 1;
-            if let Stage::Waiting { is_asleep: true, .. } = seat.stage {
-                app.appetite.handle_wake();
+            if let Stage::Waiting { is_asleep: true, .. } = stage {
+                app.appetite
+                    .handle_wake(self.places.get_mut(&program).expect("it has just got one"));
                 self.total.1 += 1;
-                self.contention.handle_wake(seat.app.clone());
+                self.contention.handle_wake(name);
             }
-            let (app, waited) = (seat.app.clone(), now.saturating_sub(seat.asked_at));
-            self.admitted.push_back(Admitted { program, app, waited });
-            self.occupy(now, program, Seat { stage: Stage::UnderWay, ..seat });
         }
         let first = self.lines().next().map(|it| self.room.lack(&it.appetite, true));
         self.line_since = first.and(self.line_since.or(Some(now)));
@@ -327,9 +336,14 @@ Duration::from_secs_f64(crate::knobs::get("cw", CROWDED_WAIT.as_secs_f64()))
     }
 
     fn next(&self, now: Duration) -> Option<ProgramId> {
-        let candidates = self.lines().filter(|it| self.room.lack(&it.appetite, false).is_none());
-        let tickets = candidates.filter_map(|app| {
-            let may_wake = self.room.lack(&app.appetite, true).is_none();
+        let tickets = self.waiting_apps.iter().filter_map(|name| {
+            let app = &self.apps[name];
+            if app.is_at_limit() || self.room.lack(&app.appetite, false).is_some() {
+                return None;
+            }
+            let may_wake = self.room.lack(&app.appetite, true).is_none()
+                && (self.room.has_few_wakes(&app.appetite)
+                    || self.precedence(now, name) != Precedence::Yielding);
             let is_awake =
                 |it| matches!(self.seats[&it].stage, Stage::Waiting { is_asleep: false, .. });
             Some((app.appetite.cores(), app.line.next(now, |it| may_wake || is_awake(it))?))

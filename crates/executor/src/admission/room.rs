@@ -53,6 +53,8 @@ pub struct Place {
     cores: f64,
     charge: f64,
     is_past_burst: bool,
+    /// Whether its program was asleep, and has yet to run.
+    is_waking: bool,
 }
 
 /// What one app's turns use.
@@ -68,6 +70,7 @@ pub struct Appetite {
     waking: f64,
     places: u32,
     unproven: u32,
+    wakes_under_way: usize,
     /// What each of its turns used in the last sample, and the sum and count for the next. A turn's first
     /// sample is left out, since that has the cost of its prompt.
     present_cores: f64,
@@ -117,7 +120,9 @@ impl Appetite {
         self.unsampled += cpu;
     }
 
-    pub fn handle_wake(&mut self) {
+    /// The turn in that place begins with a wake.
+    pub fn handle_wake(&mut self, place: &mut Place) {
+        (place.is_waking, self.wakes_under_way) = (true, self.wakes_under_way + 1);
         self.waking += WAKE.div_duration_f64(WINDOW);
     }
 
@@ -150,7 +155,8 @@ impl Room {
 
     /// What keeps a turn of `app` from beginning. Waking its program would take memory.
     pub fn lack(&self, app: &Appetite, is_asleep: bool) -> Option<Shortage> {
-        let burst = crate::knobs::get("b", BURST_PER_CORE) * self.cores as f64 + crate::knobs::get("bg", 2.0) * self.usual_young;
+        let burst = crate::knobs::get("b", BURST_PER_CORE) * self.cores as f64
+            + crate::knobs::get("bg", 2.0) * self.usual_young;
         let is_modest = app.cores() + app.cores_per_turn() <= MODEST_SHARE * self.share(app);
         match () {
             // Whatever is short, something gets done, and shows when it no longer is.
@@ -158,10 +164,17 @@ impl Room {
             () if !self.journal.has_room(self.sampled_at, self.places) => Some(Shortage::Journal),
             () if self.conditions.is_short_of_memory && is_asleep => Some(Shortage::Memory),
             () if is_modest => None,
-            () if crate::knobs::get("n", 0.0) > 0.0 => (self.places as f64 >= crate::knobs::get("n", 0.0)).then_some(Shortage::Cores),
+            () if crate::knobs::get("n", 0.0) > 0.0 => {
+                (self.places as f64 >= crate::knobs::get("n", 0.0)).then_some(Shortage::Cores)
+            }
             () => (f64::from(self.young) >= burst || self.load() >= FULL_LOAD)
                 .then_some(Shortage::Cores),
         }
+    }
+
+    /// A worker is restored at the weight of a preferred guest, so an app that yields may wake only one for each core.
+    pub fn has_few_wakes(&self, app: &Appetite) -> bool {
+        app.wakes_under_way < self.cores
     }
 
     /// An equal part of the cores that guests use. What others use may lie outside of turns, so there are two at least.
@@ -174,7 +187,9 @@ impl Room {
         match self.conditions.load {
             Load { supply_millicores: 0, .. } => 0.0,
             load => {
-                load.ratio() + 1e3 * crate::knobs::get("ch", 1.0) * self.charge * self.overhead() / load.supply_millicores as f64
+                load.ratio()
+                    + 1e3 * crate::knobs::get("ch", 1.0) * self.charge * self.overhead()
+                        / load.supply_millicores as f64
             }
         }
     }
@@ -204,6 +219,7 @@ impl Room {
         (app.places, app.charge) = (app.places - 1, app.charge - freed);
         (self.places, self.charge) = (self.places - 1, self.charge - freed);
         app.unproven -= u32::from(place.runs < PROVEN_AFTER);
+        app.wakes_under_way -= usize::from(place.is_waking);
         self.apps -= u32::from(app.places == 0);
         self.young -= u32::from(!place.is_past_burst);
         self.endless -= usize::from(place.cpu >= ENDLESS_AFTER);
@@ -239,6 +255,7 @@ impl Room {
         }
         if !cpu.is_zero() && place.runs < PROVEN_AFTER {
             place.runs += 1;
+            app.wakes_under_way -= usize::from(std::mem::take(&mut place.is_waking));
             app.unproven -= u32::from(place.runs == PROVEN_AFTER);
         }
         if !place.is_past_burst && now >= place.began_at + WINDOW {

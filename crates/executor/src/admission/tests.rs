@@ -297,6 +297,20 @@ fn while_cores_are_short_an_app_with_many_busy_guests_yields_however_little_each
 }
 
 #[test]
+fn an_app_that_yields_wakes_only_a_few_programs_at_once() {
+    let (mut rig, asleep) = (Rig::new(), Stage::Waiting { is_asleep: true, is_announced: false });
+    rig.ask("quiet", Work { cores: 0.85, lasts: seconds(60), ..ANSWER }, 4);
+    rig.play(100, |rig, _| {
+        rig.admission.handle_work(rig.now, "quiet", 4 * STEP);
+        rig.admission.handle_work(rig.now, "noisy", 30 * STEP);
+    });
+    (0..20).for_each(|_| _ = rig.state("noisy", Work { cores: 0.001, ..ANSWER }, asleep));
+    assert_eq!(rig.admission.counts("noisy"), (4, 16));
+    rig.play(10, |_, _| {});
+    assert_eq!(rig.admission.counts("noisy"), (20, 0));
+}
+
+#[test]
 fn in_a_standing_line_a_retry_keeps_its_age_and_an_announced_request_goes_first() {
     let mut rig = Rig::new();
     rig.admission.set_limit(rig.now, "app", Some(0));

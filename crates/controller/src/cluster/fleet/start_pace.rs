@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::pressure::Load;
+use driftwood_protocol::pressure::{Load, SPARE_LOAD};
 
 /// Of one core. A small Go program takes about a quarter of this, at a higher priority than guests that stream.
 const PER_START: Duration = Duration::from_millis(40);
-/// Starts slow down with the spare cores, to this share of their pace. A user may be waiting for one.
+/// From this load on, starts slow down. Once no core is idle they have this share of their pace, since a user may
+/// be waiting for one.
+const SLOWING_LOAD: f64 = 0.5;
 const PACE_MIN: f64 = 0.25;
 /// So much of all its cores' time may be asked for at once.
 const BURST: Duration = Duration::from_millis(100);
@@ -28,7 +30,7 @@ impl StartPace {
     pub fn handle_start(&mut self, load: Load, now: Duration) {
         let millicores = u32::try_from(load.supply_millicores).unwrap_or(u32::MAX);
         let time = (PER_START * 1_000).checked_div(millicores).unwrap_or_default();
-        self.busy_until =
-            self.busy_until.max(now) + time.div_f64(load.background_pace().max(PACE_MIN));
+        let pace = (SPARE_LOAD - load.ratio()) / (SPARE_LOAD - SLOWING_LOAD);
+        self.busy_until = self.busy_until.max(now) + time.div_f64(pace.clamp(PACE_MIN, 1.0));
     }
 }

@@ -1,11 +1,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::Report;
+use driftwood_protocol::control::{AnchorReport, Report};
+use driftwood_protocol::pressure::Queue;
 use driftwood_protocol::usage::Share;
 
 use super::world::*;
-use crate::cluster::Command;
+use crate::cluster::{Command, Input};
 use crate::view::{Drain, ProblemKind, RefusalKind};
 
 fn problems(world: &World) -> Vec<(ProblemKind, String)> {
@@ -28,6 +29,34 @@ fn status_and_a_refused_start_name_what_is_short_and_give_advice_that_fits() {
         let refusal = world.start("p0").unwrap_err();
         assert_eq!(refusal.kind, RefusalKind::Overloaded);
         assert_eq!(format!("{refusal:?}").contains("add executors"), cause != Shortage::Journal);
+    }
+}
+
+#[test]
+fn status_says_what_turns_wait_for_before_their_requests_are_refused() {
+    for (cause, text) in [
+        (None, "cores"),
+        (Some(Shortage::Memory), "memory"),
+        (Some(Shortage::Journal), "the journal"),
+    ] {
+        let mut world = World::new(2, 2);
+        let vitals = &mut world.node("e1").vitals;
+        (vitals.pressure.shortage, vitals.queue) =
+            (cause, Queue { turns: 7, longest_wait_ms: 1_400 });
+        world.pass(secs(1));
+        assert!(world.has_problem(&format!("7 turns wait for {text}")), "{:?}", problems(&world));
+    }
+}
+
+#[test]
+fn status_names_an_anchor_that_refuses_users_and_what_it_lacks_until_that_is_over() {
+    for (lacks_cores, text) in [(true, "a0 is short of cores"), (false, "a0 is full")] {
+        let mut world = World::new(2, 2);
+        let session = world.node("a0").session.unwrap();
+        world.input(Input::AnchorReport(session, AnchorReport::Overloaded { lacks_cores }));
+        assert!(world.has_problem(text), "{:?}", problems(&world));
+        world.pass(secs(30));
+        assert!(!world.has_problem(text));
     }
 }
 
@@ -77,7 +106,7 @@ fn a_storm_of_starts_is_let_in_at_a_pace_that_grows_with_the_spare_cores() {
         assert!(refusals.all(|it| it.is_awaiting_executor()));
         world.cluster.fleet.names().len()
     };
-    assert_eq!([(1, 50), (3, 50), (1, 100)].map(started_in_a_second), [105, 315, 27]);
+    assert_eq!([(1, 50), (3, 50), (1, 80)].map(started_in_a_second), [105, 315, 27]);
 }
 
 impl World {
