@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::pressure::{FULL_LOAD, Load, SPARE_LOAD, Shortage};
+use driftwood_protocol::pressure::{FULL_LOAD, Load, Shortage};
 
 use super::journal_limit::{Commits, JournalLimit};
 
@@ -97,8 +97,6 @@ pub struct Room {
     /// How many places are younger than the window, and how many usually are.
     young: u32,
     usual_young: f64,
-    usual_places: f64,
-    usual_load: f64,
 }
 
 /// How much of an average is left after `passed`.
@@ -166,12 +164,6 @@ impl Room {
             () if !self.journal.has_room(self.sampled_at, self.places) => Some(Shortage::Journal),
             () if self.conditions.is_short_of_memory && is_asleep => Some(Shortage::Memory),
             () if is_modest => None,
-            () if crate::knobs::get("lim", 1.0) > 0.0 && self.usual_load >= SPARE_LOAD => {
-                let slack = crate::knobs::get("s", 8.0) * self.cores as f64;
-                let limit = (self.usual_places + slack) / self.usual_load.powf(crate::knobs::get("g", 1.0)) - slack;
-                (f64::from(self.young) >= burst || self.places as f64 >= limit || self.load() >= crate::knobs::get("gd", 99.0))
-                    .then_some(Shortage::Cores)
-            }
             () if crate::knobs::get("n", 0.0) > 0.0 => {
                 (self.places as f64 >= crate::knobs::get("n", 0.0)).then_some(Shortage::Cores)
             }
@@ -292,10 +284,6 @@ impl Room {
             self.guests_cores += app.cores + app.waking;
             self.charge += app.unmet_charge();
         }
-        let left = kept(passed, Duration::from_secs_f64(crate::knobs::get("pw", 1.0)));
-        self.usual_places = self.usual_places * left + self.places as f64 * (1.0 - left);
-        let left = kept(passed, Duration::from_secs_f64(crate::knobs::get("lw", 0.2)));
-        self.usual_load = self.usual_load * left + conditions.load.ratio() * (1.0 - left);
         let left = kept(passed, BURST_MEMORY);
         self.usual_young = self.usual_young * left + f64::from(self.young) * (1.0 - left);
     }
