@@ -28,7 +28,6 @@ pub struct GuestQueue {
 #[derive(Default)]
 struct State {
     woken_max: usize,
-    cores: usize,
     used_until: Duration,
     last_number: u64,
     waiting: BTreeMap<u64, Option<Waker>>,
@@ -56,7 +55,7 @@ impl State {
 
 impl GuestQueue {
     pub fn new(cores: usize) -> Self {
-        let state = State { cores, woken_max: WOKEN_PER_CORE * cores.max(1), ..State::default() };
+        let state = State { woken_max: WOKEN_PER_CORE * cores.max(1), ..State::default() };
         Self { is_in_use: false.into(), state: state.into() }
     }
 
@@ -72,9 +71,7 @@ impl GuestQueue {
     /// A guest that has not answered from one sample to the next loses its place. It may be waiting for a page.
     pub fn handle_sample(&self, now: Duration, load: Load) {
         let state = &mut *self.state.lock();
-        state.woken_max =
-            (crate::knobs::get("wk", WOKEN_PER_CORE as f64) * state.cores as f64) as usize;
-        if load.ratio() >= crate::knobs::get("ql", QUEUEING_LOAD) {
+        if load.ratio() >= QUEUEING_LOAD {
             state.used_until = now + QUEUEING_LASTS;
         }
         let is_in_use = now < state.used_until;

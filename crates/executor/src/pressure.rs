@@ -139,12 +139,7 @@ impl PressureGauge {
     }
 
     fn average(&mut self, passed: Duration, before: &Sample, sample: &Sample) {
-        let window = if self.window.as_secs() == 0 {
-            self.window.mul_f64(crate::knobs::get("win", 1.0))
-        } else {
-            self.window
-        };
-        let weight = 1.0 - (-passed.div_duration_f64(window)).exp();
+        let weight = 1.0 - (-passed.div_duration_f64(self.window)).exp();
         let blend = |mean: &mut f64, rate: f64| *mean += weight * (rate - *mean);
         let rate = |of: fn(&Sample) -> Duration| {
             of(sample).saturating_sub(of(before)).div_duration_f64(passed)
@@ -170,9 +165,8 @@ impl PressureGauge {
         // An idle core is lost too if guests wait long beside it, as they do behind a saturated I/O thread.
         let out_of_reach = (allowed - used).min(waiting - runs * USUAL_WAIT.as_secs_f64());
         let lost = taken.max(out_of_reach);
-        let near = FACTOR_WITHOUT_WAIT
-            + (1.0 - FACTOR_WITHOUT_WAIT) * wait
-                / (crate::knobs::get("fw", FULL_WAIT.as_secs_f64() * 1e3) / 1e3);
+        let near =
+            FACTOR_WITHOUT_WAIT + (1.0 - FACTOR_WITHOUT_WAIT) * wait / FULL_WAIT.as_secs_f64();
         let far = FACTOR_BELOW_ROOT + (wait / WAIT_PER_FACTOR.as_secs_f64()).sqrt();
         let factor = near.min(far);
         // Retries swell what waits, and an autoscaler should not follow them.

@@ -89,13 +89,6 @@ impl Sampler {
                 );
             }
             admission.handle_sample(now, conditions);
-            crate::knobs::reload(format_args!(
-                "{} {:.2} {:.2} {}",
-                self.prompt.pressure().wait_us / 1000,
-                load.ratio(),
-                conditions.used_cores,
-                admission.trace()
-            ));
         });
     }
 

@@ -110,7 +110,6 @@ pub struct Admission {
     asks_until: Duration,
     /// Since when some turn or other has been waiting for room.
     line_since: Option<Duration>,
-    total: (u64, u64),
     /// The last shortage other than of cores that has held a turn back, and when.
     shortage: Option<(Shortage, Duration)>,
     admitted: VecDeque<Admitted>,
@@ -139,7 +138,6 @@ impl Admission {
             sampled_at,
             asks_until,
             line_since: None,
-            total: (0, 0),
             shortage,
             admitted,
             quota_places: TurnPlaces::default(),
@@ -246,17 +244,6 @@ impl Admission {
         self.contention.precedence(now, app)
     }
 
-    pub fn trace(&self) -> String {
-        format!(
-            "{:.2} {} {} {} {}",
-            self.room.load(),
-            self.places.len(),
-            self.lines().map(|it| it.line.len()).sum::<usize>(),
-            self.total.0,
-            self.total.1
-        )
-    }
-
     pub fn poll_admitted(&mut self) -> Option<Admitted> {
         self.admitted.pop_front()
     }
@@ -266,7 +253,7 @@ impl Admission {
     pub fn patience(&self, now: Duration) -> Option<Duration> {
         let is_crowded = self.line_since.is_some_and(|since| now >= since + ADMISSION_WAIT_MAX);
         (now < self.asks_until).then_some(if is_crowded {
-            Duration::from_secs_f64(crate::knobs::get("cw", CROWDED_WAIT.as_secs_f64()))
+            CROWDED_WAIT
         } else {
             ADMISSION_WAIT_MAX
         })
@@ -318,11 +305,9 @@ impl Admission {
             self.occupy(now, program, Seat { stage: Stage::UnderWay, ..seat });
             let app = self.apps.entry(name.clone()).or_default();
             app.line.handle_served();
-            self.total.0 += 1;
             if let Stage::Waiting { is_asleep: true, .. } = stage {
                 app.appetite
                     .handle_wake(self.places.get_mut(&program).expect("it has just got one"));
-                self.total.1 += 1;
                 self.contention.handle_wake(name);
             }
         }

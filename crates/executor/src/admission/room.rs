@@ -155,8 +155,7 @@ impl Room {
 
     /// What keeps a turn of `app` from beginning. Waking its program would take memory.
     pub fn lack(&self, app: &Appetite, is_asleep: bool) -> Option<Shortage> {
-        let burst = crate::knobs::get("b", BURST_PER_CORE) * self.cores as f64
-            + crate::knobs::get("bg", 2.0) * self.usual_young;
+        let burst = BURST_PER_CORE * self.cores as f64 + 2.0 * self.usual_young;
         let is_modest = app.cores() + app.cores_per_turn() <= MODEST_SHARE * self.share(app);
         match () {
             // Whatever is short, something gets done, and shows when it no longer is.
@@ -164,9 +163,6 @@ impl Room {
             () if !self.journal.has_room(self.sampled_at, self.places) => Some(Shortage::Journal),
             () if self.conditions.is_short_of_memory && is_asleep => Some(Shortage::Memory),
             () if is_modest => None,
-            () if crate::knobs::get("n", 0.0) > 0.0 => {
-                (self.places as f64 >= crate::knobs::get("n", 0.0)).then_some(Shortage::Cores)
-            }
             () => (f64::from(self.young) >= burst || self.load() >= FULL_LOAD)
                 .then_some(Shortage::Cores),
         }
@@ -187,9 +183,7 @@ impl Room {
         match self.conditions.load {
             Load { supply_millicores: 0, .. } => 0.0,
             load => {
-                load.ratio()
-                    + 1e3 * crate::knobs::get("ch", 1.0) * self.charge * self.overhead()
-                        / load.supply_millicores as f64
+                load.ratio() + 1e3 * self.charge * self.overhead() / load.supply_millicores as f64
             }
         }
     }
