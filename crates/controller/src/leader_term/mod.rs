@@ -206,17 +206,18 @@ impl LeaderTerm {
                     Ok(Done::Input(Input::Tick))
                 }
                 Some(()) = OptionFuture::from(verdict_due) => Ok(Done::Input(Input::VerdictDue)),
-                () = std::future::ready(()), if self.lists.are_due() => {
-                    self.read_lists().await;
-                    Ok(Done::Nothing)
-                }
-                socket = listener.accept(), if may_accept => {
+                // A node that dials again must not wait for a backlog of lists, nor a flood of callers keep out a tick.
+                socket = listener.accept(), if may_accept && !self.lists.are_owed() => {
                     may_accept = socket.is_ok();
                     let socket = socket.ok().filter(|_| self.sessions.len() < SESSIONS_MAX);
                     if let Some(caller) = socket.and_then(|it| quotas.admit_caller(it)) {
                         self.greet(caller, inbox.clone());
                     }
                     continue;
+                }
+                () = std::future::ready(()), if self.lists.are_due() => {
+                    self.read_lists().await;
+                    Ok(Done::Nothing)
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
             };

@@ -148,7 +148,8 @@ impl Revisions {
     /// Where programs were before they came to the code of `left`, if that was neither `target`'s nor any later code.
     pub fn origins_besides(&self, target: &Revision, left: &Revision) -> BTreeSet<Option<u64>> {
         let is_later = |it: &Revision| it.number > target.number;
-        let alike = self.iter().filter(|it| is_later(it) && it.app.has_same_code(&left.app));
+        // Programs may have come to that code under an earlier number, if it has been deployed again.
+        let alike = self.iter().filter(|it| it.app.has_same_code(&left.app));
         let mut unread = Vec::from_iter(alike);
         let (mut seen, mut origins) = (BTreeSet::new(), BTreeSet::new());
         while let Some(revision) = unread.pop() {

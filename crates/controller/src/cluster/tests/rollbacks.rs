@@ -211,6 +211,18 @@ fn a_rollback_sees_where_programs_were_before_a_canary_and_an_upgrade_by_name() 
 }
 
 #[test]
+fn a_rollback_sees_where_programs_were_before_code_that_has_been_deployed_again() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.deploy("two");
+    world.upgrade_app();
+    world.settled();
+    world.deploy("three");
+    world.start("later").unwrap();
+    world.deploy("two");
+    assert!(roll_back(&mut world, KEEP_STATE).unwrap_err().error.contains("from revision 1,"));
+}
+
+#[test]
 fn an_ambiguous_release_that_was_rolled_back_does_not_make_the_next_ambiguous() {
     let mut world = after_release_from_two_revisions();
     roll_back(&mut world, Rollback { to: Some(2), ..KEEP_STATE }).unwrap();
