@@ -145,7 +145,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - Independent reviews of the fixes after 0.3.0: [calls](review-of-calls.md), [children, secrets and forks](review-of-lifecycle.md), [custody and the controller](review-of-custody-and-the-controllers-parts.md),
   [layers, disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md)
 - [The promise check at format level 2](promise-check-at-level-2.md), [with holders](promise-check-with-holders.md), [with workspaces](promise-check-with-workspaces.md), and [of 0.3.0](promise-check-of-0.3.0.md), with [that release's changes](changes-in-0.3.0.md)
-- [The changes in 0.5.0](changes-in-0.5.0.md)
+- [The changes in 0.5.0](changes-in-0.5.0.md), and [a review of the last ones](review-of-the-last-changes-for-0.5.0.md)
 - Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
 - Later ones: [the seal and slow executors](review-of-the-seal-and-slow-executors.md), [the event's path](review-of-the-event-path.md), [the front door](review-of-the-front-door.md), [the workspace](review-of-the-workspace.md) and [spot machines](review-of-spot-machines.md)
 - [The promise check for 0.4.0](promise-check-for-0.4.0.md), [that for 0.4.1](promise-check-for-0.4.1.md), [that for 0.5.0](promise-check-for-0.5.0.md), and [a soak of two hours](a-soak-of-two-hours.md)

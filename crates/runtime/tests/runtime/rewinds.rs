@@ -123,6 +123,22 @@ fn the_moment_before_a_timers_turn_is_before_its_clock_has_moved() {
 }
 
 #[test]
+fn a_turn_is_joined_by_more_of_a_body_only_once_its_answer_has_begun() {
+    under_every_disruption(|guest| {
+        let (user, fd) = accept(guest);
+        for piece in ["POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n", "one"] {
+            guest.peer(user).sender.write(piece.as_bytes());
+            assert_eq!(guest.read(fd).unwrap(), piece);
+        }
+        guest.write(fd, "HTTP/1.1 200 OK\r\n\r\ngot one").unwrap();
+        assert!(!sight(guest, None).is_joined);
+        guest.peer(user).sender.write(b"two");
+        assert_eq!(guest.read(fd).unwrap(), "two");
+        assert!(sight(guest, None).is_joined);
+    });
+}
+
+#[test]
 fn a_turn_is_joined_by_a_second_message_in_the_same_piece_or_a_later_user_and_not_by_a_pong() {
     for (piece, is_joined) in [(&b"\x81\x01a\x8a\x00"[..], false), (b"\x81\x01a\x81\x01b", true)] {
         let guest = &mut ScriptedGuest::new();

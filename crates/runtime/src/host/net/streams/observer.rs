@@ -49,10 +49,15 @@ impl Streams {
         let Arrival::Data(key, bytes) = arrival else {
             return self.cause_of(arrival).is_some().into();
         };
-        match self.all.get(&key).and_then(|it| it.dialogue.as_deref()) {
+        let Some(Stream { dialogue, sender, .. }) = self.all.get(&key) else { return 0 };
+        match dialogue.as_deref() {
             Some(Dialogue::WebSocket { input, .. }) => {
                 let new = &bytes[self.resumables.repeated(key, bytes.len())..];
                 messages_in(input, new).count().try_into().unwrap_or(u32::MAX)
+            }
+            // A body that goes on after its answer has begun may be answered piece by piece.
+            Some(Dialogue::Plain) => {
+                (sender.acknowledged() > Offset(0) || sender.kept_bytes() > 0).into()
             }
             _ => 0,
         }
