@@ -41,6 +41,8 @@ The machine had 22 cores for these and for eight builds or a run of CI, so **its
 | 5016 | later | Recorder, overload | 44 | 223 | 372 | Fail: 5 |
 
 That is 2,526 faults, of which 976 hit whole nodes. The aim was 2,000, so it is met only with the small ones.
+Two more runs on the later build have no verdict. 5014 was stopped after nine faults, with no breach, to free the machine. In 5019, at a load of 380, `up --replicated --tls` said after 120 s that a metadata node did not serve, though that had followed its leader for 45 s. That is not explained.
+
 **No run lost data, showed a second history, or gave an effect a second key.** The runs that go back made 298 rewinds and 87 rollbacks, and replayed 399 turns. None kept a turn too many or too few.
 Only 65 plain requests of the mixed storm and 15 of the recorder were refused for want of room, and none of those reached its program. A quarter or so took over 5 s, which promise G allows while a program has no executor; the checkers count those and do not judge them.
 
