@@ -63,3 +63,10 @@ E has 60 executors, and its sleepers are in the store. The leader is stopped aft
 Each leader spent about 35 s on widening from three programs. The command returned about 35 s after the last program had the new code.
 The likely cause is that this rig puts a sleeper away after 3 s, and one that is away before its second look sits out the whole probation of 60 s.
 With the default of an hour, upgraded sleepers stay on their executors for that long, which this run does not test.
+
+## Not shown
+
+The two scripts of an independent review, of a rollout beside waiting agents and of a bad release, gave no verdict. The VM lacked their tools, and on a machine at a load of 300 neither got past its set-up.
+The runs above cover their cases with more programs, but with `[upgrade]` where the scripts have handlers.
+
+`every_node_is_replaced_in_turn_under_load` hands each anchor's connections over in place, and since 190553ddb has killed none. A version that kills both was written, but no run of it got as far as the kills, so it was left out.
