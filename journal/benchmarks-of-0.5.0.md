@@ -35,3 +35,21 @@ Stalls on one machine are in [the worst stall](the-worst-stall.md#against-030-in
 | [100,000 alarms in a minute](alarms.md#measured) | At most 17 ms late, or 131 with kills and an upgrade | `benchmarks/alarms.py . --faults` |
 | [Half the executors replaced](spot-machines.md#measured) | 13 s, with a worst stall of 0.59 s | `benchmarks/spot.py . --programs 120 --heap-mb 20-60` |
 | [2 GiB in 100,000 files](workspace.md#what-was-measured): write, read | 2.4–2.6 s and 0.7–0.9 s, against 3.0 and 1.4 natively. The first read after a failover takes **9–11 s** | `benchmarks/workspace.py` |
+
+### Many programs
+
+A whole cluster on a 32-core EPYC VM, with small programs of which most sleep. ([Method](control-plane-at-full-size.md))
+
+```sh
+cd benchmarks; sudo python3 -m sleepers .. --programs 1000000 --rest store --store files --grow --large 6 --calm 7
+```
+
+| | | Aim |
+|---|---|---|
+| The leader and a rack are lost: 1,000,000 programs, 60 executors | 0.76, 0.68, 0.74 s | 2 s |
+| The same with 100,000 programs and 300 executors | 1.39, 1.20, 1.25 s | 2 s |
+| A zone is lost among 100,000 programs, at p99 | **2.8, 3.1, 2.9 s** | 2 s |
+| Starts a second, with 60 executors | **1,160 to 1,670** | 2,000 |
+| Wakes a second: on executors; from the store | **1,737; 786, 861** | 2,000 |
+| Waking 100 MB, at p99: on an executor; from the store | 15 ms; 73 ms | 50; 500 |
+| `status`, and a page of `ps`, at 1,000,000 | 16 ms; 32 ms, or **108** with URLs | 100 |
