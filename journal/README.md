@@ -112,6 +112,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [One measure of pressure](one-measure-of-pressure.md), [admitting turns](admitting-turns.md), and [placing by load](placing-by-load.md)
 - [A queue for guests](a-queue-for-guests.md), which keeps the tail short under overload
 - [Quotas of turns](quotas-of-turns.md), and [the overload benchmark](overload-benchmark.md)
+- [Tuning admission for 0.5.0](tuning-admission.md), and what its short tail costs
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
 - [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)†
 - [Upgrading a program](upgrading-programs.md)†, [keeping its files](files-across-upgrades.md), [carrying its variables](carrying-variables.md), and [forking one](forking-programs.md)†

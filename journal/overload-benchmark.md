@@ -55,7 +55,7 @@ They slowed each other: the old build's best was 105 Go turns a second, and at l
 | A quiet app's p99 beside one that floods, ms | 55 | 115 | 40 | 79 | 250 |
 
 **The stall.** Each of the four long runs had one stretch with 503s that took 36 to 39 s. By the order in which they began, it was the same moment in all four clusters, and a fifth rig's generator died.
-We think that the VM ran out of memory, since a run on the development machine stalled for 21 s when that did. It was not shown. No run found a wrong, lost or repeated answer, or a refused request that reached its program.
+We think that the VM ran out of memory, since a run on the development machine stalled for 21 s when that did. [Later measurements](bugs/the-overload-benchmark-filled-its-machine.md) bear that out. No run found a wrong, lost or repeated answer, or a refused request that reached its program.
 
 In the sweeps, of 13 s a step, a cell has the good turns of those offered, the p99 in ms, and `driftwood_load`.
 
@@ -83,6 +83,45 @@ In the sweeps, of 13 s a step, a cell has the good turns of those offered, the p
 
 In a storm, restores run at the weight of a preferred guest, and many at once. The next thing to try is a bound on the wakes that are under way for an app that yields, since [charging them to the load failed](a-queue-for-guests.md#other-apps).
 
-## What has not been run
+## The table for the release
 
-The review's check of one team beside another died in the stall, so the rule of busy guests has only the benchmark's `flood` behind it. Its five other checks, the loss with Python, and a slow journal on a real cluster were not run on this build.
+This is the build with [the changes for 0.5.0](tuning-admission.md), against `b7b7bdf6`, both without LTO, from `python3 -m overload.table`. Four rigs ran side by side, with 1,600 Go programs or 500 Python ones, which is what fits in memory.
+The builds took turns for three sweeps of five steps of 16 s, and each round had other steps. The plot has the third. All else ran once.
+The host took cores away: the VM waited 103, 120 and 42 s for them in the old build's runs, and 371, 275 and 24 s in the new one's, which were two to four times as long. The third round is the fairest, and Go's loss shows there too.
+
+| | Go, HTTP | Go, WebSockets | Python, HTTP | Python, WebSockets | Aim |
+|---|---|---|---|---|---|
+| Best goodput of `b7b7bdf6` in three sweeps, turns a second | 107, 116, 117 | 114, 107, 123 | 26, 21, 23 | 25, 22, 28 | |
+| Its p99 delay there, s | 0.8 to 1.7 | 1.5 to 2.6 | 1.0 to 2.9 | 2.5 to 3.0 | |
+| Best goodput now | **57, 79, 74** | **54, 74, 74** | 18, 26, 23 | 19, 26, 27 | No lower |
+| Good turns for five minutes at twice the best of either build, as a share of that | **62%** | **70%** | 100% | 118% | 80% |
+| Tokens' delay at p99 meanwhile, ms | 166 | 158 | 191 | 166 | 250 |
+| The slowest 503 meanwhile, s | **5.5** | 4.0 | 4.95 | 4.7 | 5 |
+| Back to normal after a spike, s | **over 25** | **over 25** | **over 25** | **over 25** | 10 |
+
+No run stalled, and none had a wrong, lost or repeated answer. Against the new build's own best, Go's good turns at twice the load are 92% and 116%. We do not know why one 503 took 5.5 s.
+
+| Other aims | Result |
+|---|---|
+| No refusal below 80% of the capacity | Met against each sweep's own best, where steps that low were run. **Missed for Go against the old build's:** 22 tries a second were refused at 70% of that. |
+| `driftwood_load` passes 1 within a fifth of the capacity | It was 0.84 to 1.00 at steps with no refusal, and 1.01 to 1.42 at the first with any. Over HTTP it rose with every step. **Over WebSockets it levels off near 1.4, and dips.** |
+| One of three executors is lost, Go over HTTP | The longest silence was 1.1 s, 99% of turns were good, and the heirs' loads were within 1%. The 112 turns a second were 65% of three times the first sweep's best, and only half of three times the others'. |
+| It returns empty | In the fourth 10 s, the cores' use was within 3%. |
+| A second executor joins, Python over HTTP | Within 7% in the fourth 10 s, and all turns were good from the second. |
+| A quiet app beside a flood, Python over HTTP | 76 ms, and all its turns were good. The flood's own p99 was 661 ms. |
+| Speech, alarms, webhooks and children | The three overload scenarios of the simulation's `seeds` pass. |
+| The cause in `status` | The controller's `tests/pressure.rs` has cores, memory, the journal and both limits of an anchor. Of the last three, only the journal was tried on a real cluster. |
+
+### The review's scripts
+
+These ran once each on c3219adc6, **before** the changes for 0.5.0, on six reserved cores of a machine with a load of 250 to 450. Each guessed its own capacity.
+
+| Script | Verdict |
+|---|---|
+| `overload_leaves…` | Held, with 91%. The p99 was 2.2 s. |
+| `overload_outlasts…` | Held, with 84%. |
+| `a_third…` | Held, with 79%. |
+| `slow_journal…` | Held, since `status` named the journal. A third of the turns were good at most. |
+| `new_executor…` | **Broken,** at just under the 95% that it asks for. The steps before and after had 100%. |
+| `storm_of_starts…` | **Broken.** The quiet app's p99 was 871 ms beside starts, and 437 and 1,148 ms beside wakes. |
+| `one_team…` | No verdict. Twice it outlasted the six minutes for which we had the cores. |

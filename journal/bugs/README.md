@@ -570,3 +570,4 @@ The independent reviews that found these were made by models.
 - [State that an upgrade did not see](state-that-an-upgrade-did-not-see.md)
 - [The way back from an upgrade passed for a leak](the-way-back-from-an-upgrade-passed-for-a-leak.md)
 - [Eviction zeroed a page after an eager restore](eviction-zeroed-a-page-after-an-eager-restore.md)
+- [The overload benchmark filled its machine](the-overload-benchmark-filled-its-machine.md)
