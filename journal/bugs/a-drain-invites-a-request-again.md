@@ -11,3 +11,5 @@ A request that finds no room gets the same status and header, and has not reache
 and the tests of drains on real processes must be run many times. The bug was found in the last half hour before the release, when that could not be done.
 
 **Until then,** repeat only a 503 whose body ends in "try again later", or use the resuming client, which is handed to another anchor.
+
+**Test,** expected to fail: `a_request_that_its_program_has_had_is_not_invited_again_at_a_drains_deadline`.

@@ -61,6 +61,19 @@ async fn a_draining_anchor_refuses_new_users_and_closes_the_rest_at_the_deadline
     rig.websocket(&mut executor).await;
 }
 
+/// See `journal/bugs/a-drain-invites-a-request-again.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_request_that_its_program_has_had_is_not_invited_again_at_a_drains_deadline() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let mut user = rig.get().await;
+    executor.accept().await;
+    rig.order(drain_within(Some(1_000)));
+    let head = user.read_head().await;
+    assert!(!head.starts_with("HTTP/1.1 503"), "a known issue: {head}");
+}
+
 #[tokio::test]
 async fn an_anchor_told_to_end_says_that_it_is_restarting() {
     let mut rig = Rig::on_sockets().await;
