@@ -13,6 +13,13 @@ The storm's programs had a checkpoint every few seconds, and a reading took one 
 
 **Test.** `a_reading_that_misses_an_object_begins_once_more_from_the_present_past`.
 
+## Forks and rewinds
+
+A later storm had the same from `fork --before`, after 11 s: "the moment before turn 477 is not kept". The executor took any gap in its listing for a refusal, which is final.
+It now calls a gap that it could not read unreadable, and the leader already asks again about a running program's rewind then. A fork is answered with `unavailable` if a segment has been written since it was asked for, so the command repeats it.
+
+**Test.** `a_fork_that_misses_a_segment_is_asked_for_again_only_if_that_may_have_been_replaced`. It covers the leader's half, and no test covers the executor's.
+
 ## What is left
 
-Both tries can lose that race. A listing that loses it names those turns as missing, which the next listing corrects.
+Both tries of a reading can lose that race. A listing that loses it names those turns as missing, which the next listing corrects.

@@ -84,7 +84,14 @@ impl Cluster {
             let parent = this.surviving(pending.parent())?;
             let (name, new) = (&parent.spec.name, &pending.fork.name);
             let command = format!("fork {name} --name {new}");
-            let found = answer.map_err(|why| refusal_of(why, "fork", name, &command))?;
+            let is_stale =
+                matches!(pending.source(), Source::Review(Some(it)) if it.has_old_segments(parent));
+            let found = answer.map_err(|why| match why {
+                NotFound::Unreadable(why) if is_stale => {
+                    Unavailable.because(format!("its history has changed meanwhile: {why}"))
+                }
+                why => refusal_of(why, "fork", name, &command),
+            })?;
             let period = this.period_of(parent, &found).filter(|_| pending.is_about(parent));
             let period = period.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?;
             let record = pending.record_at(parent, &period, &found);

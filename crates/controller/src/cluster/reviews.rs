@@ -29,6 +29,8 @@ pub struct Question {
     had_owner: bool,
     /// The question, or its answer, may be lost with this connection.
     session: Option<SessionId>,
+    /// The serial that the next segment of its history would have had.
+    next_segment: u64,
 }
 
 impl Question {
@@ -42,6 +44,11 @@ impl Question {
         program.incarnation() == self.of
             && program.record.owner().is_some() == self.had_owner
             && program.has_past()
+    }
+
+    /// Whether a segment has been written since, which may have replaced one that the review was told to read.
+    pub fn has_old_segments(&self, program: &Program) -> bool {
+        program.record.archive.next_serial() != self.next_segment
     }
 
     /// Whether the program had stopped, so that the answer covers all that it has ever done.
@@ -135,9 +142,10 @@ impl Cluster {
         };
         let session = self.fleet.executor(executor).and_then(|it| it.presence.session);
         let had_owner = program.record.owner().is_some();
+        let next_segment = program.record.archive.next_serial();
         let review = Review { purpose, ..self.review(program, history, before, by) };
         self.order(executor, Order::Review(number, Box::new(review)));
-        Ok(Question { number, of, executor, had_owner, session })
+        Ok(Question { number, of, executor, had_owner, session, next_segment })
     }
 
     pub(super) fn handle_reviewed(&mut self, number: u64, answer: Result<Box<Found>, NotFound>) {

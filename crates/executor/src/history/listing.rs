@@ -6,7 +6,8 @@ use driftwood_protocol::past::Point;
 use driftwood_protocol::trace::{CALLS_MAX, Call, Entry, Gap, Listing, Note, Selection, TURNS_MAX};
 use driftwood_protocol::turn::{Cause, TurnNumber};
 
-const NOT_KEPT: &str = "the records are no longer kept";
+/// Any other reason for a gap is that something could not be read.
+pub const NOT_KEPT: &str = "the records are no longer kept";
 
 pub struct Lister {
     selection: Selection,

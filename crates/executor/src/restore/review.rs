@@ -15,6 +15,7 @@ use driftwood_runtime::skim;
 use driftwood_worker::{Command, Event};
 
 use super::{Failed, Restorer};
+use crate::history::listing::NOT_KEPT;
 use crate::scheduler::Work;
 
 /// What is looked for, once the end of the past is known.
@@ -120,9 +121,7 @@ impl Restorer {
         let listing = self.list_turns(past, &Selection::from_turn(number)).await;
         let Some(entry) = listing.turns.first().filter(|it| it.number == number) else {
             let gap = listing.gaps.first().filter(|it| it.first <= number);
-            let why =
-                gap.map(|it| format!("the moment before turn {number} is not kept: {}", it.why));
-            return why.map_or(Ok(None), |why| Err(NotFound::Refused { why, choices: Vec::new() }));
+            return gap.map_or(Ok(None), |it| Err(missing(number, &it.why)));
         };
         if entry.is_left_behind && review.purpose != Purpose::Fork {
             let why = format!(
@@ -225,6 +224,17 @@ impl Restorer {
             }
         };
         replay.await.map_err(not_found)
+    }
+}
+
+/// A segment that cannot be read may only have been replaced, which the leader can tell.
+fn missing(number: TurnNumber, why: &str) -> NotFound {
+    let moment = format!("the moment before turn {number}");
+    match why {
+        NOT_KEPT => {
+            NotFound::Refused { why: format!("{moment} is not kept: {why}"), choices: Vec::new() }
+        }
+        _ => NotFound::Unreadable(format!("{moment} cannot be read: {why}")),
     }
 }
 

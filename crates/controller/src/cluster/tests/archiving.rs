@@ -1,13 +1,15 @@
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{Order, Report};
 use driftwood_protocol::past::{Copied, Copying, Segment};
+use driftwood_protocol::rewind::{Before, NotFound};
 use driftwood_protocol::trace::Unread;
+use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Checkpoint, KeyId, Layer, ModuleHash, Tag, is_superseded};
 
 use super::world::*;
 use crate::cluster::{Command, Job, Layers};
 use crate::records::App;
-use crate::view::Upgrade;
+use crate::view::{Fork, RefusalKind, Upgrade};
 
 fn deploy(world: &mut World, module: &str, keep: &str) {
     let manifest =
@@ -214,4 +216,27 @@ fn a_stopped_program_keeps_only_the_layers_that_its_points_name() {
     let Layers::AndSegments { layers: spared, .. } = last_collection(&world) else { panic!() };
     let goes = |it: Layer| is_superseded(&it.key(id), id, &spared);
     assert_eq!([layers[0], layers[1], unreported].map(goes), [false, false, true]);
+}
+
+#[test]
+fn a_fork_that_misses_a_segment_is_asked_for_again_only_if_that_may_have_been_replaced() {
+    let mut world = world("1d");
+    world.nodes.values_mut().for_each(|it| it.ignores_reviews = true);
+    for (serial, kind) in [(Some(1), RefusalKind::Unavailable), (None, RefusalKind::Conflict)] {
+        let before = Some(Before::Turn(TurnNumber(1)));
+        let fork = Fork { name: "q".into(), before, ..Fork::default() };
+        let request = world.ask(Command::Fork("p".into(), fork));
+        if let Some(serial) = serial {
+            checkpoint(&mut world, serial);
+            checkpoint(&mut world, serial + 1);
+            assert!(!answer(&mut world, None).is_empty());
+        }
+        let owner = world.owner("p");
+        let mut orders = world.nodes[&owner].received.iter().rev();
+        let question =
+            orders.find_map(|it| if let Order::Review(it, _) = it { Some(*it) } else { None });
+        let missed = NotFound::Unreadable("the checkpoint store has no such segment".into());
+        world.report(&owner, Report::Reviewed(question.unwrap(), Err(missed)));
+        assert_eq!(world.wait(request).unwrap_err().kind, kind);
+    }
 }
