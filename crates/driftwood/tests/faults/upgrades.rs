@@ -1,5 +1,7 @@
 //! Builds of one format level replace each other node by node.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Load, Options, Range, Workload, wait};
@@ -42,6 +44,13 @@ impl Roll {
             Ok(self.status()?.leader.is_some_and(|leader| leader != controller))
         })?;
         self.restart(controller)
+    }
+
+    /// Only its own users and calls may notice.
+    fn kill_anchor(&self, anchor: &str) -> Result<()> {
+        self.talkers.expect_death_of(anchor, Duration::ZERO);
+        self.sleepers.expect_death_of(anchor, Duration::ZERO);
+        self.cluster.kill(anchor)
     }
 
     /// Kills one of the two executors, and waits until the other runs everything by itself.
@@ -87,6 +96,11 @@ fn every_node_is_replaced_in_turn_under_load() -> Result<()> {
     for anchor in ["anchor-0", "anchor-1"] {
         roll.cluster.cli(&["up", "--detach", "--replace", anchor])?;
         roll.talkers.wait_until_served()?;
+    }
+    // An anchor whose machine is replaced has nobody to hand its connections to.
+    for anchor in ["anchor-1", "anchor-0"] {
+        roll.kill_anchor(anchor)?;
+        roll.restart(anchor)?;
     }
     for executor in ["executor-0", "executor-1"] {
         roll.fail_over(executor)?;
