@@ -50,7 +50,7 @@ Only 65 plain requests of the mixed storm and 15 of the recorder were refused fo
 
 1. **`trace` called a turn lost** whose segment was merged while it was being read. [Fixed](bugs/trace-called-a-merged-segment-lost.md).
 2. **`fork --before` did the same,** once in 111 forks, and a rewind could. [Fixed](bugs/trace-called-a-merged-segment-lost.md#forks-and-rewinds).
-3. **A 503 with `Retry-After` for a request that its program carried out,** when an anchor was told to end. [Open](bugs/a-drain-invites-a-request-again.md).
+3. **A 503 with `Retry-After` for a request that its program carried out,** when an anchor was told to end. [Fixed](bugs/a-drain-invites-a-request-again.md).
 4. **Five or more files of a removed program stayed in an executor's cache** for at least 100 s, where the documents say about a minute. That executor's disk had been full, and it had dropped a copy of the same program three minutes before. The cause was not found, and there is no test.
 5. **Strict programs stalled for 36 to 83 s** in four runs of the recorder, and no other program did: 12 of the 13 stalls name their program, and all 12 were strict, as a fifth to three tenths of the programs are. The guest reads the clock for each output, and so needs a commit for each.
    Its user goes on sending through an outage, and in the worst case the machine waited for its disks 70% of the time. This was not repeated on a quiet machine.

@@ -406,8 +406,20 @@ impl Session {
         let explained = match &mut self.stage {
             Stage::Raw(_) | Stage::Answering { .. } | Stage::Tunnel(_) => false,
             Stage::WebSocket(_, framer) => framer.close(code, reason, &mut self.outbox),
-            Stage::Asking { site, .. } => {
-                self.outbox.extend(site.refuse(&Notice::new(status, reason)));
+            Stage::Asking { site, early_frames, .. } => {
+                // A 503 invites a repeat. That does no harm to a WebSocket's handshake, which carries no message.
+                let is_in_doubt = status == StatusCode::SERVICE_UNAVAILABLE
+                    && early_frames.is_none()
+                    && stream.is_announced()
+                    && !stream.is_refused();
+                let notice = match is_in_doubt {
+                    true => {
+                        let reason = format!("{reason}, and the program may have had this request");
+                        Notice::new(StatusCode::BAD_GATEWAY, reason)
+                    }
+                    false => Notice::new(status, reason),
+                };
+                self.outbox.extend(site.refuse(&notice));
                 true
             }
         };

@@ -61,9 +61,7 @@ async fn a_draining_anchor_refuses_new_users_and_closes_the_rest_at_the_deadline
     rig.websocket(&mut executor).await;
 }
 
-/// See `journal/bugs/a-drain-invites-a-request-again.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn a_request_that_its_program_has_had_is_not_invited_again_at_a_drains_deadline() {
     let rig = Rig::on_pipes().await;
     let mut executor = rig.executor().await;
@@ -71,7 +69,7 @@ async fn a_request_that_its_program_has_had_is_not_invited_again_at_a_drains_dea
     executor.accept().await;
     rig.order(drain_within(Some(1_000)));
     let head = user.read_head().await;
-    assert!(!head.starts_with("HTTP/1.1 503"), "a known issue: {head}");
+    assert!(head.starts_with("HTTP/1.1 502") && !head.contains("Retry-After"), "{head}");
 }
 
 #[tokio::test]
