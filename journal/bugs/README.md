@@ -571,3 +571,4 @@ The independent reviews that found these were made by models.
 - [The way back from an upgrade passed for a leak](the-way-back-from-an-upgrade-passed-for-a-leak.md)
 - [Eviction zeroed a page after an eager restore](eviction-zeroed-a-page-after-an-eager-restore.md)
 - [The overload benchmark filled its machine](the-overload-benchmark-filled-its-machine.md)
+- [A Go program died with 256 waiting sockets](go-died-with-256-waiting-sockets.md)

@@ -41,6 +41,17 @@ func netpoll(delay int64) (gList, int32) {
 	return stock_netpoll(delay)
 }
 
+// The stock function can leave room for one event too few, and the next poll then ends the program.
+// That cannot allocate, so the room is made here.
+//
+//driftwood:replace netpoll_wasip1.go
+func netpollarm(pd *pollDesc, mode int) {
+	for cap(evts) <= len(subs) {
+		evts = make([]event, 0, 2*len(subs))
+	}
+	stock_netpollarm(pd, mode)
+}
+
 // sliceEnded is called by asyncPreempt. At pc is either the top of a loop, or the start of a function.
 // It must not grow the stack, because the registers that asyncPreempt holds may point into it.
 //
