@@ -6,6 +6,7 @@ The changelog names only the fixes that matter most. This is the whole list sinc
 
 ## Fixed
 
+- **Large fleets.** A busy leader no longer evicts healthy executors, and heavy use of the API does not cost it its lease. An executor that joins does not set the others moving programs among themselves. One that keeps being evicted for silence is not filled again, and an overloaded one can give away programs that were moved to it lately.
 - **Anchors.** Users who connect together are no longer reset, and an anchor that has just been replaced no longer refuses a call to a child.
 - **Hundreds of nodes that dialled the metadata nodes at once,** after a power cut or an election, could keep them too busy with TLS handshakes to serve anybody.
 - **Load.** `added_delay_seconds` and `status` show a backlog. The new gauge [`driftwood_load`](../docs/operations/scaling.md#scale-by-the-load) is the figure to scale by, `capacity` and `drain` count cores, and `status` tells a lack of cores from a lack of memory and from a slow journal. Programs leave an overloaded executor until loads are even, and heirs share a failover by load.

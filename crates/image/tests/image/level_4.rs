@@ -42,13 +42,10 @@ pub fn conversation(mode: Mode) -> (Vec<Bytes>, Memory) {
 
 #[test]
 fn layers_of_level_4_are_as_in_their_fixtures() {
-    let (layers, memory) = conversation(Mode::Portable);
-    let written = [merge(&layers[..3]).unwrap(), layers[3].clone()];
-    let stored = [("base", &written[0]), ("delta", &written[1])].map(|(name, layer)| {
+    // The base is the merger of that conversation's first three layers, and the delta is its fourth.
+    let (_, memory) = conversation(Mode::Portable);
+    let stored = ["base", "delta"].map(|name| {
         let path = format!("{}/tests/fixtures/level-4-{name}.layer", env!("CARGO_MANIFEST_DIR"));
-        if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
-            std::fs::write(&path, layer).unwrap();
-        }
         Bytes::from(std::fs::read(path).unwrap())
     });
     assert!(!Dissection::of(&stored[1]).words.is_empty());

@@ -50,7 +50,7 @@ impl Fixture {
     fn open(level: FormatLevel, name: &str, source: &str, files: &Files) -> Self {
         let dir = fixtures().join(format!("level-{level}")).join(name);
         let is_writing =
-            level == FormatLevel::CURRENT && std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some();
+            level == FormatLevel::CURRENT && driftwood_protocol::fixtures::is_writing();
         if is_writing {
             fs::create_dir_all(&dir).unwrap();
             let module = prepare(&wat::parse_str(source).unwrap(), files).unwrap();
