@@ -183,7 +183,7 @@ nextest: .deps/nextest/$(NEXTEST_VERSION)
 # formats" in CONTRIBUTING.md first.
 fixtures:
 	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption \
-		--test runtime -- fixture at_level_4
+		--test runtime -- fixture at_level_5
 
 # Rewrites the lists of commands, flags, manifest keys and metrics in docs/reference from the code's comments.
 reference:

@@ -25,8 +25,10 @@ impl FormatLevel {
     pub const V3: Self = Self(3);
     /// The level of Driftwood 0.5.0.
     pub const V4: Self = Self(4);
+    /// The level of Driftwood 0.6.0.
+    pub const V5: Self = Self(5);
     /// The only one that this build writes and speaks.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// Fails unless this build can read what was written at this level.
     pub fn check(self) -> Result<Self, UnsupportedFormat> {

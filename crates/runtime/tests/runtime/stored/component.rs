@@ -62,6 +62,11 @@ fn a_component_stored_at_level_4_goes_on() {
     goes_on(FormatLevel::V4);
 }
 
+#[test]
+fn a_component_stored_at_level_5_goes_on() {
+    goes_on(FormatLevel::V5);
+}
+
 fn goes_on(level: FormatLevel) {
     let fixture = fixture(level);
     let (mut rig, user) = play(&fixture);

@@ -140,6 +140,11 @@ fn a_core_module_stored_at_level_4_goes_on() {
     goes_on(FormatLevel::V4);
 }
 
+#[test]
+fn a_core_module_stored_at_level_5_goes_on() {
+    goes_on(FormatLevel::V5);
+}
+
 fn goes_on(level: FormatLevel) {
     let fixture = fixture(level);
     let (mut guest, fds) = play(&fixture);

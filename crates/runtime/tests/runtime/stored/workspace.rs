@@ -25,6 +25,11 @@ fn a_workspace_and_alarms_stored_at_level_4_go_on() {
     go_on(FormatLevel::V4);
 }
 
+#[test]
+fn a_workspace_and_alarms_stored_at_level_5_go_on() {
+    go_on(FormatLevel::V5);
+}
+
 fn go_on(level: FormatLevel) {
     let source = scripted::source(r#"(export "_start" (func $run_commands))"#);
     let fixture = Fixture::open(level, "workspace", &source, &scripted::files());
