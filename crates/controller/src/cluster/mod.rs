@@ -51,6 +51,7 @@ mod jobs;
 mod keep;
 mod keys;
 mod last_output;
+mod left_behind;
 mod long_sleep;
 mod membership;
 mod names;

@@ -67,7 +67,7 @@ impl Cluster {
     fn inherited_past(&self, Program { spec, record, .. }: &Program) -> Option<Past> {
         let latest = &record.history.latest;
         let last =
-            latest.parent.as_ref().filter(|_| record.is_left_behind && latest.spans.is_empty())?;
+            record.belongs_to().and(latest.parent.as_ref()).filter(|_| latest.spans.is_empty())?;
         let own = Arc::new(last.spec(spec));
         let same = record.history.parents().filter(|it| it.spec(spec).uid == own.uid);
         let mut points =

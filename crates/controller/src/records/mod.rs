@@ -379,6 +379,9 @@ pub struct ProgramRecord {
     /// It is the fork that keeps what a rewind has left behind, so a failure that it began with is no problem.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_left_behind: bool,
+    /// The program whose rewind has made it. Level 4 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_by: Option<ProgramId>,
     /// The id of the [`Rollout`] that leaves it alone, since an operator has changed it by hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub excused_from: Option<u64>,
@@ -404,6 +407,18 @@ pub struct LastRewind {
 }
 
 impl ProgramRecord {
+    /// Whether it only keeps what a rewind has left behind. Once it has been released, retried, rewound or given new
+    /// code, it is an ordinary fork.
+    pub fn is_left(&self) -> bool {
+        self.is_left_behind && self.hold == Hold::Paused
+    }
+
+    /// The program whose discarded turns it keeps, which may have been removed.
+    pub fn belongs_to(&self) -> Option<ProgramId> {
+        let parent = self.history.parent().map(|it| it.forks.last().map_or(it.id, |last| last.id));
+        self.left_by.or(parent).filter(|_| self.is_left())
+    }
+
     /// Every span that must be kept.
     pub fn spans(&self) -> impl Iterator<Item = &driftwood_protocol::Span> {
         self.history.spans().chain(self.archive.spans())

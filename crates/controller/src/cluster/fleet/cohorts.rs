@@ -59,7 +59,7 @@ impl Program {
     /// A fork that keeps what a rewind has left behind stays as it is, until somebody releases it.
     pub fn health(&self) -> Option<Health> {
         let record = &self.record;
-        let is_kept = record.is_left_behind && record.hold == Hold::Paused;
+        let is_kept = record.is_left();
         (self.needs_module() && !record.stopping && !self.removed && !is_kept).then_some(match () {
             () if record.outcome.is_some() => Health::Failed,
             () if record.hold == Hold::Paused => Health::Paused,
