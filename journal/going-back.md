@@ -66,7 +66,7 @@ Stored rescues, with their cuts and pauses, replay as before.
 
 ## What is left
 
-- A timer that fires during another turn joins it, so leaving that turn behind pauses nothing. Pausing whenever a timer was due would pause every program that pings.
+- A timer that fires during another turn joins it, so leaving that turn behind pauses nothing. Pausing whenever a timer was due would pause every program that pings. [It now does if it has made a call](bugs/a-timer-within-a-turn-ran-again-unpaused.md).
 - A turn that sleeps is finished there. If it spoils its state first and fails afterwards, the default keeps the damage, and the turn before must be chosen.
 - A program that sleeps in the middle of a turn keeps a part of the journal, and its data key, until that turn ends.
 - A rewind does not carry the offset of its logs, so `logs --follow` must be started again.

@@ -21,7 +21,7 @@
 ## What is left
 
 Once 1,024 other ids have fired since an alarm's time, it counts as fired, since no firing may happen twice. So does one in a stretch that 0.4.0 ran.
-`a_rewind_brings_back_a_cancelled_alarm_however_many_others_have_fired_since` is expected to fail.
+0.5.0 was released with that.
 
 We looked for a cure before 0.5.0, and found none that is bounded. The end of a past must serve every earlier moment, and any subset of a program's alarms may have been cancelled, so it needs a bit for each alarm that there has ever been.
 
@@ -30,3 +30,5 @@ We looked for a cure before 0.5.0, and found none that is bounded. The end of a 
 | Remember 1,024 cancellations too | The doubt would then need both lists to overflow. But an agent that uses that many ids, as deadlines for its calls, cancels more of them than fire. |
 | Refuse such a rewind | Nearly every alarm in doubt has really fired, so that would bar most rewinds of such an agent, and with them its rollback. |
 | Fire what is in doubt | That breaks the promise that an alarm fires once, in the common case. |
+
+That reasoning was wrong. The cure needs a bit only for each alarm that was pending at the chosen moment: see [which alarms have fired since a moment](../alarms-since-a-moment.md).

@@ -23,3 +23,5 @@ It now calls a gap that it could not read unreadable, and the leader already ask
 ## What is left
 
 Both tries of a reading can lose that race. A listing that loses it names those turns as missing, which the next listing corrects.
+
+[Both are fixed now](trace-lost-the-race-with-a-merge-twice.md).

@@ -121,7 +121,7 @@ async fn answer(
         Selection { numbers: number.0..number.0.saturating_add(1), ..Selection::from_turn(number) };
     let mut listing = restorer.list_turns(past, &selection).await;
     let Some(turn) = listing.turns.pop() else {
-        return Err(listing.gaps.pop().map_or(Unread::NotYet, |it| Unread::Lost(it.why)));
+        return Err(listing.gaps.pop().map_or(Unread::NotYet, |it| it.why));
     };
     let _place = replays.acquire().await;
     let tell = |done: u64, all: u64| {

@@ -596,11 +596,7 @@ impl Supervisor {
 
     /// The leader's word of how far our log is durable may be older than the turn that a user has just seen.
     fn read_past(&mut self, request: u64, poll: Poll, mut past: Past) {
-        let own = self.slots.get(&past.program).map(|it| it.id.epoch);
-        let last = past.points.last_mut().and_then(|it| it.lineage.spans.last_mut());
-        if let Some(span) = last.filter(|it| Some(it.epoch) == own) {
-            span.to = span.to.max(Some(self.ports.log.durable()));
-        }
+        past.close(self.ports.log.durable());
         let polled = self.readings.poll(poll, past);
         self.run_errand(async move { Some(Report::PastRead(request, polled.await)) });
     }

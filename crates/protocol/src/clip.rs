@@ -4,6 +4,7 @@
 //! may have taken the worker over, and clips its own reports, which also quote stored state. The
 //! controller clips those once more, as it is the one that stores them.
 
+use crate::alarms::PENDING_MAX;
 use crate::console::{Excerpt, TIMES_MAX};
 use crate::control::{Outcome, Report, Status};
 use crate::fork::{EFFECTS_LISTED_MAX, SentEffect};
@@ -64,6 +65,7 @@ impl Clip for Carried {
         self.serials.truncate(ANCHORS_MAX);
         self.late_names.truncate(CARRIED_MAX);
         self.firings.last.truncate(FIRINGS_MAX);
+        self.unfired.0.truncate(PENDING_MAX.div_ceil(64));
         self.parents_calls.truncate(CARRIED_MAX);
         self.parents_calls.iter_mut().for_each(|key| *key = label(&key));
     }
@@ -72,6 +74,7 @@ impl Clip for Carried {
 impl Clip for Sighting {
     fn clip(&mut self) {
         self.turns.truncate(CHOICES_MAX);
+        self.alarms.truncate(PENDING_MAX);
         self.effects.clip();
         self.carried.clip();
     }

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::rewind::Turns;
 use crate::turn::TurnNumber;
-use crate::{KeyId, Lineage, ModuleHash, ProgramId, Span, Spec, Tag};
+use crate::{KeyId, Lineage, ModuleHash, Position, ProgramId, Span, Spec, Tag};
 
 /// An executor gives a [`Copying`] up after this long, and the leader asks again.
 pub const COPY_TIMEOUT: Duration = Duration::from_mins(2);
@@ -70,14 +71,14 @@ pub struct Point {
     pub module: ModuleHash,
     /// The revision of its app that the spec came from, if that is known.
     pub revision: Option<u64>,
-    /// Its spans are all closed. They may go on beyond `end`.
+    /// Its spans may go on beyond `end`. Only a [`Past`] that is sent to their writer has an open one.
     pub lineage: Lineage,
     /// How many chunks the program had journaled at its end. With none, it has all that its spans hold.
     pub end: Option<u64>,
     /// Whether its checkpoint is gone. Its turns can then be listed, but only an earlier point leads to them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_checkpoint: bool,
-    /// A rewind has left its turns behind, from this one on.
+    /// A rewind at level 4 has left its turns behind, from this one on. Later ones are in [`Past::rewinds`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind_from: Option<TurnNumber>,
 }
@@ -117,9 +118,33 @@ pub struct Past {
     pub points: Vec<Point>,
     /// Those that the leader knows. Any other is in its points' segments.
     pub specs: Vec<Arc<Spec>>,
+    /// For each rewind, oldest first: the turn that it went back to before, and the last that there had been.
+    pub rewinds: Vec<Turns>,
+    /// Whether its records may go on beyond its spans, in a log whose writer cannot be asked.
+    pub is_end_unknown: bool,
 }
 
 impl Past {
+    /// Ends the open spans where the reader's own log is `durable`.
+    pub fn close(&mut self, durable: Position) {
+        for span in self.points.iter_mut().flat_map(|it| &mut it.lineage.spans) {
+            span.to.get_or_insert(durable.max(span.from));
+        }
+    }
+
+    /// The numbers of the turns that have led to `turn`, in ascending runs.
+    pub fn turns_before(&self, TurnNumber(mut end): TurnNumber) -> Vec<Range<u64>> {
+        let mut runs = Vec::new();
+        for Turns { first, last } in self.rewinds.iter().rev() {
+            if last.0 < end {
+                runs.push(last.0 + 1..std::mem::replace(&mut end, first.0));
+            }
+        }
+        runs.push(1..end);
+        runs.reverse();
+        runs
+    }
+
     /// What to restore, and the records that lead from there to `place`. Replay them up to its count of chunks.
     ///
     /// Segments are merged and points are dropped as time passes, so a record must take this from the leader's present state.
@@ -248,6 +273,16 @@ mod tests {
 
         past.points[1].lacks_checkpoint = true;
         assert_eq!(parts(&past, 15..15), Some((0, vec![0, 10], vec![20..31])));
+    }
+
+    #[test]
+    fn a_rewind_to_a_turn_that_was_left_behind_brings_back_the_turns_that_led_to_it() {
+        let turns = |(first, last)| Turns { first: TurnNumber(first), last: TurnNumber(last) };
+        let rewinds = [(5, 10), (3, 20), (8, 30), (15, 40)].map(turns).to_vec();
+        let past = Past { rewinds, ..Past::default() };
+        assert_eq!(past.turns_before(TurnNumber(25)), [1..3, 21..25]);
+        assert_eq!(past.turns_before(TurnNumber(35)), [1..8, 31..35]);
+        assert_eq!(past.turns_before(TurnNumber(45)), [1..5, 11..15, 41..45]);
     }
 
     #[test]

@@ -8,12 +8,14 @@
 //!
 //! A rewound program is a [fork](crate::fork) of itself: it has a new uid, and a lineage that names its own past.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::alarms::{Unfired, Watched};
 use crate::fork::SentEffect;
 use crate::link::Serials;
 use crate::past::{Past, Place};
@@ -61,8 +63,8 @@ pub struct Review {
     pub old_code: Option<Arc<Spec>>,
     /// An open span is the asked executor's own, which ends it where its log is durable.
     pub history: History,
-    /// Set if a turn is named, and `[history]` keeps more than that or the program has diverged.
-    pub past: Option<Past>,
+    /// All that is kept of it, with the same open span.
+    pub past: Past,
     /// With none, it is the start of a last, unfinished turn that had one input.
     pub before: Option<Before>,
     /// The `uid` of the code that ran until [`Before::Upgrade`], if the `past` has its end.
@@ -71,6 +73,8 @@ pub struct Review {
     pub is_rollback: bool,
     /// Whether the program has ended against its will.
     pub has_failed: bool,
+    /// Whether it has ended for good, and only its kept points are left.
+    pub has_only_points: bool,
     /// Whether its journal cannot be replayed to the end.
     pub has_diverged: bool,
     /// What the moment is wanted for.
@@ -80,7 +84,7 @@ pub struct Review {
 /// Why a [`Review`] is asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// It may begin among turns that a rewind has left behind.
+    /// It has nothing to remember of what came after.
     Fork,
     /// The first review for one.
     Rewind,
@@ -168,9 +172,12 @@ pub struct Found {
     pub durable: Position,
     /// The turns after it.
     pub turns: Option<Turns>,
-    /// Whether the last of those is unfinished.
+    /// The turn that it lies before, if an earlier rewind has left that behind. The `turns` then begin with the
+    /// first that the program has and the moment lacks.
+    pub returns_to: Option<TurnNumber>,
+    /// Whether the last of the `turns` is unfinished.
     pub is_unfinished: bool,
-    /// Whether a timer began any, or the journal does not say.
+    /// Whether a timer has acted in any, or the journal does not say.
     pub has_timers_turn: bool,
     /// Whether the first began with no input, and so may begin again when connections break.
     pub may_recur: bool,
@@ -180,6 +187,15 @@ pub struct Found {
     pub unlisted_effects: u64,
     /// For a rewind.
     pub carried: Carried,
+    /// How many of the moment's alarms count as fired only because nothing says that they have not.
+    pub alarms_in_doubt: u64,
+}
+
+impl Found {
+    /// What a rewind to it adds to the program's [rewinds](Past::rewinds).
+    pub fn skipped(&self) -> Option<Turns> {
+        self.turns.map(|it| Turns { first: self.returns_to.unwrap_or(it.first), ..it })
+    }
 }
 
 /// Turns in a row. A number that an earlier rewind has left behind may be among them.
@@ -239,6 +255,15 @@ pub struct Carried {
     /// Its alarms that have fired, before the moment or since.
     #[serde(default)]
     pub firings: Firings,
+    /// Those of the moment that have not, whatever the firings have forgotten.
+    #[serde(default)]
+    pub unfired: Unfired,
+    /// How many effects it has made, in all its lives. Level 4 did not count.
+    #[serde(default)]
+    pub effects: u64,
+    /// The number of the last turn in which a timer has acted, or 0.
+    #[serde(default)]
+    pub last_timers_turn: u64,
 }
 
 /// When each of a program's alarms has last fired. A rewind thus tells those that have from those that were
@@ -276,10 +301,9 @@ impl Firings {
         Self { last, forgotten_ms: if has_forgotten { self.forgotten_ms } else { 0 } }
     }
 
-    /// The date up to which this alarm counts as fired, or 0.
-    pub fn fired_until_ms(&self, alarm: u64) -> u64 {
-        let last = self.last.iter().find(|it| it.0 == alarm);
-        last.map_or(0, |it| it.1).max(self.forgotten_ms)
+    /// The dates of those that are remembered.
+    pub fn by_alarm(&self) -> BTreeMap<u64, u64> {
+        self.last.iter().copied().collect()
     }
 }
 
@@ -294,8 +318,6 @@ pub struct Sighting {
     pub is_unfinished: bool,
     /// Whether it had more than one input.
     pub is_joined: bool,
-    /// The number of the last that a timer began, or 0.
-    pub last_timers_turn: u64,
     /// How many chunks there were in the end.
     pub chunks: u64,
     /// How many when the program last waited outside a turn.
@@ -312,6 +334,10 @@ pub struct Sighting {
     pub wall_ms: u64,
     /// The anchor through which it would have made its next effect.
     pub route: Option<Boot>,
+    /// A hash of the id of each pending alarm, and when it is due. The earliest is first.
+    pub alarms: Vec<(u64, u64)>,
+    /// Those of its last upgrades.
+    pub watched: Watched,
     /// As of the end.
     pub carried: Carried,
 }

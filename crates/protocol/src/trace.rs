@@ -133,6 +133,9 @@ pub struct Call {
     pub took_ms: Option<u64>,
 }
 
+/// The reason for a [`Gap`] of which no record names anything. Any other is that something could not be read.
+pub const NOT_KEPT: &str = "the records are no longer kept";
+
 /// Turns that are not kept, or cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
@@ -140,8 +143,8 @@ pub struct Gap {
     pub first: TurnNumber,
     /// The last, if that is known. If not, there may be none.
     pub last: Option<TurnNumber>,
-    /// Why, as a clause.
-    pub why: String,
+    /// Why.
+    pub why: Unread,
 }
 
 /// What a replay of one turn has shown.
@@ -234,9 +237,13 @@ pub enum Reader {
     Not(Boot),
 }
 
+/// The bits of a reading's number that tell its tries apart.
+const TRIES: u64 = u32::MAX as u64;
+
 /// The asker's side of one question. It holds nothing that its `poll` and its `reader` do not, until the answer comes.
 pub struct Reading {
-    /// What to send next. Its number is odd in the second try.
+    /// What to send next. The lower half of its number tells what the last try has missed, and is odd once one has
+    /// diverged.
     pub poll: Poll,
     /// And to whom.
     pub reader: Reader,
@@ -246,14 +253,14 @@ pub struct Reading {
 impl Reading {
     /// `random` becomes its number.
     pub fn new(question: Question, random: u64) -> Self {
-        let poll = Poll { reading: random & !1, question, offset: 0 };
+        let poll = Poll { reading: random & !TRIES, question, offset: 0 };
         Self { poll, reader: Reader::Any, answer: Vec::new() }
     }
 
     /// Returns the answer, once that is whole. A replay that diverges is tried on one more executor.
     ///
-    /// One that misses an object begins again too. A running program's segments are merged and its checkpoints dropped
-    /// while it is read, and the next poll brings the executor the names of what has taken their place.
+    /// One that misses an object begins again too, until it misses the same twice. A running program's segments are
+    /// merged and its checkpoints dropped while it is read, and each try has the names of what has taken their place.
     pub fn handle_reply(&mut self, from: Boot, reply: Polled) -> Option<Result<Findings, Unread>> {
         self.reader = Reader::Same(from);
         match reply {
@@ -268,14 +275,31 @@ impl Reading {
                         (self.reader, self.poll.reading) =
                             (Reader::Not(from), self.poll.reading | 1);
                     }
-                    Err(Unread::Lost(_)) if self.poll.reading & 1 == 0 => self.poll.reading |= 1,
-                    answer => return Some(answer),
+                    answer => match missed_by(&answer) {
+                        Some(missed) if missed != self.poll.reading & TRIES & !1 => {
+                            self.poll.reading = self.poll.reading & (!TRIES | 1) | missed;
+                        }
+                        _ => return Some(answer),
+                    },
                 }
             }
         }
         (self.poll.offset, self.answer) = (0, Vec::new());
         None
     }
+}
+
+/// A hash of the words that name what was not found, if anything was not.
+fn missed_by(answer: &Result<Findings, Unread>) -> Option<u64> {
+    let reasons = match answer {
+        Ok(Findings::Turns(listing)) => Vec::from_iter(listing.gaps.iter().map(|it| &it.why)),
+        _ => Vec::from_iter(answer.as_ref().err()),
+    };
+    let words = String::from_iter(reasons.into_iter().filter_map(|it| match it {
+        Unread::Lost(why) if why != NOT_KEPT => Some(why.as_str()),
+        _ => None,
+    }));
+    (!words.is_empty()).then(|| u64::from(crc32fast::hash(words.as_bytes())) & !1 | 2)
 }
 
 /// The reply to a [`Poll`].
@@ -333,15 +357,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reading_that_misses_an_object_begins_once_more_from_the_present_past() {
-        let lost = Err(Unread::Lost("the checkpoint store has no such segment".into()));
-        let reply = Polled::Piece { piece: Encoded(Findings::encode(&lost)), is_last: true };
-        let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
-        let first = reading.poll.reading;
-        assert_eq!(reading.handle_reply(Boot(1), reply.clone()), None);
-        assert_eq!((reading.reader, reading.poll.offset), (Reader::Same(Boot(1)), 0));
-        assert_ne!(reading.poll.reading, first, "its executor would repeat the first answer");
-        assert_eq!(reading.handle_reply(Boot(1), reply), Some(lost));
+    fn a_reading_begins_again_from_the_present_past_until_it_misses_the_same_object_twice() {
+        let lost = |serial| Unread::Lost(format!("the checkpoint store has no segment {serial}"));
+        let listed = |why| {
+            let gaps = vec![Gap { first: TurnNumber(1), last: None, why }];
+            Ok(Findings::Turns(Listing { gaps, ..Listing::default() }))
+        };
+        let reply = |it: &_| Polled::Piece { piece: Encoded(Findings::encode(it)), is_last: true };
+        for answer in [Err, listed] {
+            let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
+            for serial in 0..5 {
+                let before = reading.poll.reading;
+                assert_eq!(reading.handle_reply(Boot(1), reply(&answer(lost(serial)))), None);
+                assert_eq!((reading.reader, reading.poll.offset), (Reader::Same(Boot(1)), 0));
+                assert_ne!(reading.poll.reading, before, "its executor would repeat its answer");
+            }
+            let last = answer(lost(4));
+            assert_eq!(reading.handle_reply(Boot(1), reply(&last)), Some(last));
+        }
     }
 
     #[test]

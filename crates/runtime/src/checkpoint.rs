@@ -7,7 +7,7 @@
 //! └─────────┴──────────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
-//! From level 4 on, a `stored::Appendix` follows.
+//! From level 4 on, a `stored::Appendix` follows, and from level 5 on a `stored::Addendum` follows that.
 //!
 //! The image layer that holds this state has a checksum, so the version can be trusted.
 
@@ -54,6 +54,7 @@ pub(crate) fn encode(owner: &Owner, guest: &Saved, recorder: &Recorder) -> Vec<u
         FormatLevel::CURRENT.version(),
         checkpoint,
         recorder.state.host.store_appendix(),
+        recorder.state.host.store_addendum(),
     ))
 }
 
@@ -66,10 +67,13 @@ pub(crate) fn decode(
     let (version, body) = bytes.split_first().ok_or(Malformed("it is empty"))?;
     let level = FormatLevel::of_version(*version)
         .map_err(|format| Fault::Unsupported("checkpoint", format))?;
-    let (checkpoint, appendix) = if level >= FormatLevel::V4 {
+    let ((checkpoint, appendix), addendum) = if level >= FormatLevel::V5 {
         format::decode_whole(body)?
+    } else if level == FormatLevel::V4 {
+        (format::decode_whole(body)?, Default::default())
     } else {
-        (format::decode_at::<v1::Checkpoint, stored::Checkpoint>(level, body)?, Default::default())
+        let checkpoint = format::decode_at::<v1::Checkpoint, stored::Checkpoint>(level, body)?;
+        ((checkpoint, Default::default()), Default::default())
     };
     let found = Owner::load(checkpoint.owner)?;
     if predecessor == Some(&found.uid) {
@@ -82,6 +86,7 @@ pub(crate) fn decode(
     }
     let mut state = State::load(checkpoint.state)?;
     state.host.load_appendix(appendix)?;
+    state.host.load_addendum(addendum)?;
     Ok(Decoded {
         guest: Some(Saved::load(checkpoint.guest)?),
         state,

@@ -40,6 +40,6 @@ pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, FILES_MEMORY, Files};
 pub use module::{attach_files, attached_files, check_overlay, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
-pub use recorder::{notes_in, skim};
+pub use recorder::{firings_in, notes_in, skim};
 pub use sleeper::Sleeper;
 pub use world::{Input, World};

@@ -91,6 +91,8 @@ pub(crate) enum Record<'a> {
     },
     /// Alarms have fired, here or in the old code. These are their [`Firings`](driftwood_protocol::rewind::Firings), encoded.
     Fired(&'a [u8]),
+    /// The alarms that new code is to [watch](driftwood_protocol::alarms::Watched), encoded.
+    Watched(&'a [u8]),
     /// What new code keeps of the old apart from its streams, encoded.
     Predecessor(&'a [u8]),
     /// A piece of level 1's `/tmp`, encoded. New code gets them all before it first runs.
@@ -153,6 +155,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Note(bytes) => Stored::Note(bytes),
             Self::Turn(Mark::Join) => Stored::JoinTurn,
             Self::Turn(Mark::Wake) => Stored::Wake,
+            Self::Turn(Mark::Timer) => Stored::TimerInTurn,
+            Self::Turn(Mark::Effects(count)) => Stored::CountEffects(count),
             Self::Turn(Mark::Count { used, last_of_timer }) => {
                 Stored::CountTurns { used, last_of_timer }
             }
@@ -184,6 +188,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             }
             Self::RemoveAlarm { id } => Stored::RemoveAlarm { id },
             Self::Fired(bytes) => Stored::Fired(bytes),
+            Self::Watched(bytes) => Stored::Watched(bytes),
             Self::Predecessor(bytes) => Stored::Predecessor(bytes),
             Self::Files { piece, more } => Stored::Files { piece, more },
         }
@@ -249,6 +254,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
             Stored::Fired(bytes) => return Ok(Self::Fired(bytes)),
+            Stored::Watched(bytes) => return Ok(Self::Watched(bytes)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),
             Stored::Files { piece, more } => return Ok(Self::Files { piece, more }),
             Stored::Turn(turn) => return Ok(Self::Turn(Mark::Turn(Convert::load(turn)?))),
@@ -259,6 +265,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Note(bytes) => return Ok(Self::Note(bytes)),
             Stored::JoinTurn => return Ok(Self::Turn(Mark::Join)),
             Stored::Wake => return Ok(Self::Turn(Mark::Wake)),
+            Stored::TimerInTurn => return Ok(Self::Turn(Mark::Timer)),
+            Stored::CountEffects(count) => return Ok(Self::Turn(Mark::Effects(count))),
             Stored::CountTurns { used, last_of_timer } => {
                 return Ok(Self::Turn(Mark::Count { used, last_of_timer }));
             }

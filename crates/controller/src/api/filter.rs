@@ -127,7 +127,7 @@ impl Filter for Forked {
 
 impl Filter for Rewound {
     fn filter(&mut self, grant: &Grant) -> bool {
-        pass!(self => Rewound { turns, effects, unlisted_effects, children, fork, before_upgrade; program });
+        pass!(self => Rewound { turns, effects, unlisted_effects, alarms_in_doubt, children, fork, before_upgrade; program });
         grant.role >= TokenRole::Start && program.filter(grant)
     }
 }

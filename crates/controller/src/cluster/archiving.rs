@@ -11,8 +11,8 @@ use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Order, millis};
 use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
 use driftwood_protocol::refuge::OldCode;
+use driftwood_protocol::rewind::Turns;
 use driftwood_protocol::trace::Unread;
-use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Boot, History, KeyId, Lineage, Position, ProgramId, Spec};
 use rand::Rng;
 
@@ -107,14 +107,12 @@ impl Cluster {
     }
 
     /// The program has no owner, and its history and its spec are about to be replaced or dropped. A rewind says
-    /// which is the first turn that it leaves behind.
-    pub(super) fn close_history(&mut self, id: ProgramId, left_behind_from: Option<TurnNumber>) {
-        let Some(program) = self.fleet.program(id).filter(|it| it.spec.history.is_some()) else {
-            return;
-        };
+    /// which turns it has `skipped`.
+    pub(super) fn close_history(&mut self, id: ProgramId, skipped: Option<Turns>) {
+        let Some(program) = self.fleet.program(id) else { return };
         self.archive(id, program.record.history.latest.clone(), None);
         self.change_archive(id, |it, _| {
-            left_behind_from.into_iter().for_each(|n| it.leave_behind(n))
+            skipped.into_iter().for_each(|turns| it.handle_rewind(turns))
         });
         self.review_archive_soon(id);
     }

@@ -17,6 +17,17 @@ use crate::view::RefusalKind::Unavailable;
 impl Cluster {
     /// Its archive, and what recovery keeps, up to the last position that is known to be durable.
     pub(super) fn past_of(&self, program: &Program) -> Past {
+        self.past_for(program, None)
+    }
+
+    /// The same, for a `reader`. Only the owner knows where its log ends, so it is left to close its spans itself.
+    pub(super) fn past_for(&self, program: &Program, reader: Option<Boot>) -> Past {
+        let (owner, mut history) = (program.record.owner(), program.record.history.clone());
+        if let Some(owner) = owner {
+            let saved = self.membership.saved_boots().get(&owner).map(|it| it.watermarks);
+            let reported = self.fleet.executor(owner).map(|it| it.vitals.watermarks);
+            saved.into_iter().chain(reported).for_each(|it| history.narrow(it));
+        }
         let (archive, specs) = (&program.record.archive, self.specs_of(program));
         let mut points = Vec::new();
         for (point, shortcuts) in archive.points() {
@@ -25,7 +36,7 @@ impl Cluster {
                 shortcuts.map(|it| Lineage { checkpoint: it.clone(), ..Lineage::default() });
             points.extend(lineages.map(|it| shortcut(point, it)));
         }
-        for point in self.recovery_points(program) {
+        for point in self.recovery_points(program, history) {
             let has_its_records = |it: &&Point| {
                 let end =
                     if it.lineage.spans.is_empty() { Some(it.stored_until()) } else { it.end };
@@ -43,14 +54,22 @@ impl Cluster {
         let uids = Vec::from_iter(points.iter().map(|it| it.uid.clone()));
         let age = |uid: &String| (*uid == program.spec.uid, uids.iter().position(|it| it == uid));
         points.sort_by_cached_key(|it| (age(&it.uid), it.start()));
-        Past { program: program.id(), points, specs }
+        let is_end_unknown = owner.is_some() && owner != reader;
+        let rewinds = archive.rewinds().to_vec();
+        let mut past = Past { program: program.id(), points, specs, rewinds, is_end_unknown };
+        if is_end_unknown {
+            past.close(
+                self.fleet.owner_of(program).map(|it| it.vitals.durable).unwrap_or_default(),
+            );
+        }
+        past
     }
 
-    fn recovery_points(&self, program: &Program) -> Vec<Point> {
+    fn recovery_points(&self, program: &Program, history: History) -> Vec<Point> {
         if !program.keeps_history() {
             return Vec::new();
         }
-        let History { latest, fallback, refuge, .. } = self.fleet.durable_history(program);
+        let History { latest, fallback, refuge, .. } = history;
         let point = |spec: &Spec, lineage, end| Point { lineage, end, ..self.point_of(spec) };
         let refuge = refuge.and_then(|it| match &it.old_code {
             Some(old) => {
@@ -73,7 +92,7 @@ impl Cluster {
         let mut points =
             Vec::from_iter(same.map(|it| Point { lineage: it.lineage(), ..self.point_of(&own) }));
         points.reverse();
-        Some(Past { program: own.id, points, specs: vec![own] })
+        Some(Past { program: own.id, points, specs: vec![own], ..Past::default() })
     }
 
     /// One with no records yet.
@@ -122,7 +141,8 @@ impl Cluster {
                 Unavailable.because(format!("no executor can read the past of `{name}`: {why}"))
             })?,
         };
-        let past = self.inherited_past(program).unwrap_or_else(|| self.past_of(program));
+        let past =
+            self.inherited_past(program).unwrap_or_else(|| self.past_for(program, Some(reader)));
         self.order(reader, Order::ReadPast(request.0, poll, past.into()));
         Ok(Goal::Located)
     }

@@ -64,7 +64,9 @@ impl PendingFork {
         fleet: &Fleet,
         clock: Duration,
     ) -> Result<Self, Refusal> {
-        if let Some(why) = parent.why_no_past() {
+        // Its kept points outlast its end.
+        let has_points = fork.before.is_some() && parent.record.archive.points().next().is_some();
+        if let Some(why) = parent.why_no_past().filter(|_| parent.has_past() || !has_points) {
             return Err(Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name)));
         }
         let latest = &parent.record.history.latest;

@@ -43,7 +43,7 @@ impl Question {
     pub fn is_about(&self, program: &Program) -> bool {
         program.incarnation() == self.of
             && program.record.owner().is_some() == self.had_owner
-            && program.has_past()
+            && !program.removed
     }
 
     /// Whether a segment has been written since, which may have replaced one that the review was told to read.
@@ -188,10 +188,8 @@ impl Cluster {
         let old_code = old_code.filter(|it| handed_over.as_ref().is_none_or(|uid| it.uid == *uid));
         let has_failed = program.record.outcome.is_some();
         let has_diverged = matches!(program.record.outcome, Some(Outcome::Diverged(_)));
-        let needs_index = has_diverged || program.record.archive.points().next().is_some();
-        let is_in_past =
-            needs_index && matches!(before, Some(Before::Turn(_))) || handed_over.is_some();
-        let past = is_in_past.then(|| self.past_of(program));
+        let past = self.past_for(program, program.record.owner());
+        let has_only_points = !program.has_past();
         let is_rollback = by != Rewinder::Operator;
         let (spec, purpose) = (program.spec.clone(), Purpose::Rewind);
         Review {
@@ -203,6 +201,7 @@ impl Cluster {
             handed_over,
             is_rollback,
             has_failed,
+            has_only_points,
             has_diverged,
             purpose,
         }

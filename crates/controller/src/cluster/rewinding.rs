@@ -100,7 +100,17 @@ impl Cluster {
             self.families.children(id).filter_map(|(_, child)| self.fleet.program(child));
         let children = children.map(|it| it.spec.name.clone()).collect();
         let program = self.inspect(&spec.name)?.program;
-        Ok(Rewound { program, turns, effects, unlisted_effects, children, fork, before_upgrade })
+        let alarms_in_doubt = record.rewound.as_ref().map_or(0, |it| it.alarms_in_doubt);
+        Ok(Rewound {
+            program,
+            turns,
+            effects,
+            unlisted_effects,
+            alarms_in_doubt,
+            children,
+            fork,
+            before_upgrade,
+        })
     }
 
     /// The program has no owner, and has done nothing since `found` was.
@@ -142,8 +152,9 @@ impl Cluster {
             resumes,
             effects: found.unlisted_effects.saturating_add(found.effects.len() as u64),
             is_before_upgrade: period.is_old_code,
+            alarms_in_doubt: found.alarms_in_doubt,
         };
-        self.close_history(id, found.turns.map(|it| it.first));
+        self.close_history(id, found.skipped());
         self.abandon_replica(id);
         self.sleeper_copies.handle_wake(id);
         self.fleet.change(id, |program| {
@@ -166,6 +177,12 @@ impl Cluster {
         self.rewinds.handle_decided(id, kept);
         let left = found.turns.map(|it| format!(", and left {it} behind")).unwrap_or_default();
         self.record_event(name, format!("was rewound{left}"));
+        if let count @ 1.. = found.alarms_in_doubt {
+            self.record_event_of(
+                id,
+                format!("lacks alarms that may or may not have fired: {count}"),
+            );
+        }
         self.reassign(id, None);
         Ok(())
     }

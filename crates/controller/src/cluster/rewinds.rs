@@ -155,6 +155,8 @@ impl PendingRewind {
         }
         if let Some(question) = self.question.take() {
             let is_moot = !question.is_about(program);
+            // A segment that it has missed may have been merged into another.
+            let may_have_raced = question.has_old_segments(program) && self.tries < TRIES_MAX;
             match self.answer.take() {
                 None if question.stands(program, fleet) => {
                     self.question = Some(question);
@@ -164,10 +166,14 @@ impl PendingRewind {
                     self.purpose = Purpose::RewindAgain;
                     self.halted_at.get_or_insert(now);
                 }
-                Some(Ok(found)) if !is_moot => return Ok(Step::Commit(found)),
+                Some(Ok(found)) if !(is_moot || may_have_raced && found.alarms_in_doubt > 0) => {
+                    return Ok(Step::Commit(found));
+                }
                 Some(Err(why @ NotFound::Refused { .. })) => return Err(refusal(why)),
                 // What a running program's history has named may have been deleted since.
-                Some(Err(why @ NotFound::Unreadable(_))) if question.is_final() && !is_moot => {
+                Some(Err(why @ NotFound::Unreadable(_)))
+                    if question.is_final() && !is_moot && !may_have_raced =>
+                {
                     return Err(refusal(why));
                 }
                 Some(Err(why)) if self.tries >= TRIES_MAX => return Err(refusal(why)),

@@ -404,6 +404,8 @@ pub struct LastRewind {
     pub effects: u64,
     #[serde(default)]
     pub is_before_upgrade: bool,
+    #[serde(default)]
+    pub alarms_in_doubt: u64,
 }
 
 impl ProgramRecord {

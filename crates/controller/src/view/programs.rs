@@ -89,6 +89,9 @@ pub struct Rewound {
     pub effects: Vec<SentEffect>,
     /// How many more of those there are.
     pub unlisted_effects: u64,
+    /// How many of the moment's alarms it lacks because nothing that is kept says whether they have fired.
+    #[serde(default)]
+    pub alarms_in_doubt: u64,
     /// Its children, which are as they were.
     pub children: Vec<String>,
     /// The paused fork that keeps those turns.

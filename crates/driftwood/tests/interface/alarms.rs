@@ -7,9 +7,9 @@ use driftwood_lab::{Cluster, Program, wait};
 
 use crate::rig::{User, cluster, deploy, move_then_crash};
 
-const ALARMS: &str = "http://self.driftwood/alarms";
+pub const ALARMS: &str = "http://self.driftwood/alarms";
 
-fn now_ms() -> u64 {
+pub fn now_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap().as_millis().try_into().unwrap()
 }
 
@@ -17,13 +17,13 @@ fn visit(program: &Program, command: &str) -> Result<String> {
     User::connect(program, "anchor-0")?.ask(command)
 }
 
-fn put(id: u64, at_ms: u64) -> String {
+pub fn put(id: u64, at_ms: u64) -> String {
     let at = humantime::format_rfc3339(SystemTime::UNIX_EPOCH + Duration::from_millis(at_ms));
     format!(r#"send PUT {ALARMS}/{id} {{"at": "{at}", "path": "/ring"}}"#)
 }
 
 /// Each alarm's id, and when it fired.
-fn await_rings(cluster: &Cluster, count: usize) -> Result<Vec<(u64, u64)>> {
+pub fn await_rings(cluster: &Cluster, count: usize) -> Result<Vec<(u64, u64)>> {
     wait::for_value("the alarms to fire", wait::TIMEOUT, || {
         let logs = cluster.cli(&["logs", "a"]).unwrap_or_default();
         let rings = logs.lines().filter_map(|line| line.strip_prefix("rang ")?.split_once(' '));

@@ -1,6 +1,7 @@
 //! The command line and the manifest, used as an outside client would: with a stock WebSocket
 //! client, plain sockets for servers, and a Go guest that does as it is told (`crates/lab/probe`).
 
+mod aftermath;
 mod alarms;
 mod anchors;
 mod as_shipped;

@@ -180,11 +180,21 @@ fn a_history_leads_back_across_sleeps_and_two_upgrades_to_that_turns_own_code() 
     assert_eq!(rewound["revision"], 1);
     move_then_crash(&cluster, "a")?;
     assert_eq!(state("a")?, ["1", "2", "2"]);
-    assert!(refusal(&cluster, &["rewind", "a", "--before", &turns[3]]).contains("behind"));
     cluster.cli(&["fork", "a", "--name", "c", "--before", &turns[3]])?;
     assert_eq!(state("c")?, ["2", "4", "4"]);
     cluster.cli(&["rewind", "a", "--before", &turns[0]])?;
     assert_eq!(state("a")?, ["1", "1", "1"]);
+
+    // A turn that those have left behind leads back too, and brings the turns before it along.
+    cluster.cli(&["rewind", "a", "--before", &turns[3]])?;
+    assert_eq!(state("a")?, ["2", "4", "4"]);
+    let listed = json_of(&cluster, &["trace", "a"])?;
+    let is_left = |turn: &String| listed[turn.parse::<usize>().unwrap() - 1]["left_behind"] == true;
+    assert_eq!(Vec::from_iter(turns.iter().map(is_left)), [false, false, false, true, true, true]);
+
+    cluster.cli(&["stop", "a"])?;
+    cluster.cli(&["fork", "a", "--name", "d", "--before", &turns[5]])?;
+    assert_eq!(state("d")?, ["3", "6", "6"]);
     Ok(())
 }
 

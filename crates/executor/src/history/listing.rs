@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use driftwood_protocol::past::Point;
-use driftwood_protocol::trace::{CALLS_MAX, Call, Entry, Gap, Listing, Note, Selection, TURNS_MAX};
+use driftwood_protocol::trace::{
+    CALLS_MAX, Call, Entry, Gap, Listing, NOT_KEPT, Note, Selection, TURNS_MAX, Unread,
+};
 use driftwood_protocol::turn::{Cause, TurnNumber};
-
-/// Any other reason for a gap is that something could not be read.
-pub const NOT_KEPT: &str = "the records are no longer kept";
 
 pub struct Lister {
     selection: Selection,
@@ -18,7 +17,7 @@ pub struct Lister {
     /// The number that the next turn should have.
     expected: u64,
     /// Why records are missing since the last turn began, and a number that no turn among them reaches.
-    loss: Option<(String, Option<u64>)>,
+    loss: Option<(Unread, Option<u64>)>,
     /// Whether the last of `turns` is the one that notes are about.
     is_following: bool,
     /// The turn of each call that the present `uid` has made.
@@ -67,12 +66,13 @@ impl Lister {
     }
 
     /// Some records cannot be had. No turn in them reaches the number `until`, if that is known.
-    pub fn handle_loss(&mut self, why: String, until: Option<u64>) {
+    pub fn handle_loss(&mut self, why: Unread, until: Option<u64>) {
         self.followed().into_iter().for_each(|it| it.is_cut_short = it.took_ms.is_none());
         self.is_following = false;
         self.loss = Some(match self.loss.take() {
             Some((first_why, earlier)) => {
-                (first_why, until.filter(|_| earlier.is_some()).max(earlier))
+                let why = if matches!(why, Unread::Unavailable(_)) { why } else { first_why };
+                (why, until.filter(|_| earlier.is_some()).max(earlier))
             }
             None => (why, until),
         });
@@ -80,7 +80,7 @@ impl Lister {
 
     pub fn finish(mut self) -> Listing {
         if self.cursor.is_none() && self.loss.is_none() && self.expected == 1 {
-            self.handle_loss(NOT_KEPT.into(), None);
+            self.handle_loss(not_kept(), None);
         }
         if let Some((why, until)) = self.loss.take().filter(|_| !self.is_done) {
             self.add_gap(until, why);
@@ -97,9 +97,9 @@ impl Lister {
         match &self.cursor {
             Some((uid, known)) if *uid == point.uid && *known >= start => return *known,
             Some((uid, _)) if *uid == point.uid && self.loss.is_some() => {}
-            Some((uid, _)) if *uid == point.uid => self.handle_loss(NOT_KEPT.into(), None),
+            Some((uid, _)) if *uid == point.uid => self.handle_loss(not_kept(), None),
             None if (start > 0 || point.lineage.parent.is_some()) && self.expected == 1 => {
-                self.handle_loss(NOT_KEPT.into(), None)
+                self.handle_loss(not_kept(), None)
             }
             _ => (self.is_following, self.calls) = (false, BTreeMap::new()),
         }
@@ -157,7 +157,7 @@ impl Lister {
     fn handle_turn(&mut self, turn: Entry) {
         let (Selection { numbers, since_ms, limit, prefers_newest }, number) =
             (self.selection.clone(), turn.number.0);
-        let why = self.loss.take().map_or_else(|| NOT_KEPT.into(), |it| it.0);
+        let why = self.loss.take().map_or_else(not_kept, |it| it.0);
         self.is_following = false;
         if self.is_done {
             return;
@@ -180,7 +180,7 @@ impl Lister {
     }
 
     /// From the turn that is expected, up to the one numbered `until`.
-    fn add_gap(&mut self, until: Option<u64>, why: String) {
+    fn add_gap(&mut self, until: Option<u64>, why: Unread) {
         let numbers = &self.selection.numbers;
         let (first, end) = (self.expected.max(numbers.start), until.map(|it| it.min(numbers.end)));
         if first < end.unwrap_or(numbers.end) {
@@ -201,6 +201,10 @@ impl Lister {
         let index = self.turns.binary_search_by_key(self.calls.get(&call)?, |it| it.number).ok()?;
         self.turns[index].calls.iter_mut().rfind(|it| it.call == call)
     }
+}
+
+fn not_kept() -> Unread {
+    Unread::Lost(NOT_KEPT.into())
 }
 
 #[cfg(test)]
@@ -247,7 +251,7 @@ mod tests {
     fn every_gap_is_told_and_a_turn_that_runs_into_one_is_not_whole() {
         let mut lister = Lister::new(&Selection::from_turn(TurnNumber(1)), 1);
         [25..43, 62..80].into_iter().for_each(|it| feed(&mut lister, it));
-        lister.handle_loss("lost".into(), Some(10));
+        lister.handle_loss(Unread::Lost("lost".into()), Some(10));
         let listing = lister.finish();
         assert_eq!(
             outline(&listing),

@@ -4,6 +4,7 @@
 //! only the last few records are left for the hand-over. A program that was idle at its checkpoint,
 //! and has no record after it, is not loaded at all.
 
+mod aftermath;
 mod console;
 mod dry_run;
 mod error;

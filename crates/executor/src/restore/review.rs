@@ -3,19 +3,17 @@
 //! The latest lineage is replayed to its end. If the moment is older, so is the one lineage that has it, which
 //! recovery or `[history]` keeps. A program that has diverged has no end to replay to, so its records are only read.
 
-use driftwood_protocol::fork::{EFFECTS_LISTED_MAX, SentEffect};
-use driftwood_protocol::past::Past;
 use driftwood_protocol::rewind::{
     Before, Found, NotFound, Period, Purpose, Review, Sighting, Turns, Unmarked,
 };
-use driftwood_protocol::trace::{Call, Selection, Unread};
-use driftwood_protocol::turn::{Cause, TurnNumber};
-use driftwood_protocol::{Position, Spec, Watermarks};
+use driftwood_protocol::trace::{Gap, NOT_KEPT, Selection, Unread};
+use driftwood_protocol::turn::{Cause, Turn, TurnNumber};
+use driftwood_protocol::{Position, Watermarks};
 use driftwood_runtime::skim;
 use driftwood_worker::{Command, Event};
 
+use super::aftermath::{add_calls, calls_in};
 use super::{Failed, Restorer};
-use crate::history::listing::NOT_KEPT;
 use crate::scheduler::Work;
 
 /// What is looked for, once the end of the past is known.
@@ -37,18 +35,35 @@ impl Restorer {
         mut review: Review,
         durable: Position,
     ) -> Result<Box<Found>, NotFound> {
+        let has_stopped = review.history.latest.open_span().is_none();
         review.history.close(Position(0)..durable, Watermarks::default());
-        let periods = review.periods();
+        review.past.close(durable);
+        let periods = if review.has_only_points { Vec::new() } else { review.periods() };
         let sought = review.before.map(|before| match before {
             Before::Turn(number) => number,
             Before::Upgrade => TurnNumber(0),
         });
         let (last, end) = self.find_end(&review, &periods, sought).await?;
-        let aim = aim_of(&review, &end, &periods)?;
+        let (period, mut found) = self.find(&review, &periods, last, &end).await?;
+        if has_stopped && review.purpose != Purpose::Fork {
+            self.settle_alarms(&review, &period, &mut found, &end).await?;
+        }
+        Ok(Box::new(Found { durable, ..found }))
+    }
+
+    /// The `end` is that of the `last` of the `periods`.
+    async fn find(
+        &self,
+        review: &Review,
+        periods: &[Period],
+        last: usize,
+        end: &Sighting,
+    ) -> Result<(Period, Found), NotFound> {
+        let aim = aim_of(review, end, periods)?;
         let sought = if let Aim::Turn(number) = aim { Some(number) } else { None };
 
         // A later lineage may say where the moment is, though it begins after that.
-        let mut known = position(aim, &end).map(|chunks| (&periods[last].spec.uid, chunks));
+        let mut known = position(aim, end).map(|chunks| (&periods[last].spec.uid, chunks));
         for (index, period) in periods.iter().enumerate().skip(last) {
             let start = period.lineage.checkpoint.chunks;
             let is_of_no_use = match known {
@@ -62,29 +77,26 @@ impl Restorer {
             let here = if aim == Aim::Upgrade { Some(seen.chunks) } else { position(aim, &seen) };
             known = known.or(here.map(|chunks| (&period.spec.uid, chunks)));
             if let Some((_, chunks)) = known.filter(|it| (start..=seen.chunks).contains(&it.1)) {
-                let is_same_uid = period.spec.uid == review.spec.uid;
-                let found = conclude(aim, (period.reaches_end, is_same_uid), seen, &end);
-                let (uid, checkpoint) =
-                    (period.spec.uid.clone(), period.lineage.checkpoint.clone());
-                return Ok(Box::new(Found { uid, checkpoint, chunks, durable, ..found }));
+                let found = self.conclude(review, aim, period, seen, end).await;
+                let checkpoint = period.lineage.checkpoint.clone();
+                return Ok((period.clone(), Found { checkpoint, chunks, ..found }));
             }
         }
-        if let (Some(number), Some(past)) = (sought, &review.past)
-            && let Some(found) = self.find_in_archive(past, &review, number, &end).await?
-        {
-            return Ok(Box::new(Found { durable, ..found }));
-        }
-        if let Some((uid, past)) = review.handed_over.as_ref().zip(review.past.as_ref())
-            && let Some(found) = self.find_hand_over(past, &review.spec, uid, &end).await?
-        {
-            return Ok(Box::new(Found { durable, ..found }));
+        let archived = match (sought, &review.handed_over) {
+            (Some(number), _) => self.find_in_archive(review, number, end).await?,
+            (None, Some(uid)) => self.find_hand_over(review, uid, end).await?,
+            (None, None) => None,
+        };
+        if let Some((period, found)) = archived {
+            let archived = Some(period.spec.clone());
+            return Ok((period, Found { archived, ..found }));
         }
         let why = match aim {
             Aim::Turn(number) => format!("the moment before turn {number} is not kept"),
             Aim::Upgrade => "what it was before an upgrade is not kept".into(),
             _ => "no moment before its failure is kept".into(),
         };
-        let mut choices = choices(&end, &periods);
+        let mut choices = choices(end, periods);
         choices.retain(|(number, _)| Some(*number) != sought);
         Err(NotFound::Refused { why, choices })
     }
@@ -92,40 +104,50 @@ impl Restorer {
     /// The moment is the end of that code's records. The archive knows their count once it has copied them.
     async fn find_hand_over(
         &self,
-        past: &Past,
-        present: &Spec,
+        review: &Review,
         uid: &str,
         end: &Sighting,
-    ) -> Result<Option<Found>, NotFound> {
+    ) -> Result<Option<(Period, Found)>, NotFound> {
+        let Review { past, spec, .. } = review;
         let Some(last) = past.points.iter().rfind(|it| it.uid == uid) else { return Ok(None) };
         let then = self.spec_of(past, uid).await.map_err(unread)?;
-        let Some(period) = Period::archived(past, present, &then, last.end.unwrap_or(u64::MAX))
-        else {
+        let Some(period) = Period::archived(past, spec, &then, last.end.unwrap_or(u64::MAX)) else {
             return Ok(None);
         };
-        let seen = self.sight(&period, Some(TurnNumber(0))).await?;
-        let (uid, chunks) = (uid.to_owned(), seen.chunks);
-        let found = conclude(Aim::Upgrade, (false, false), seen, end);
-        let found = Found { uid, chunks, archived: Some(period.spec), ..found };
-        Ok(last.end.is_none_or(|it| it == chunks).then_some(found))
+        let seen = self.sight(&period, None).await?;
+        let chunks = seen.chunks;
+        let found = self.conclude(review, Aim::Upgrade, &period, seen, end).await;
+        Ok(last.end.is_none_or(|it| it == chunks).then_some((period, Found { chunks, ..found })))
     }
 
-    /// Its index says where the moment is and what came after. The replay only proves that it can be reached.
+    /// Its index says where the moment is and what came after. The replay proves that it can be reached.
     async fn find_in_archive(
         &self,
-        past: &Past,
         review: &Review,
         number: TurnNumber,
         end: &Sighting,
-    ) -> Result<Option<Found>, NotFound> {
+    ) -> Result<Option<(Period, Found)>, NotFound> {
+        let past = &review.past;
+        // The program may have turns from before it that it lacks, if it was left behind.
+        let (led, present) = (past.turns_before(number), past.turns_before(TurnNumber(u64::MAX)));
+        let has_led = |it: TurnNumber| led.iter().any(|run| run.contains(&it.0));
+        let ends = led.iter().map(|it| it.end).chain(present.iter().map(|it| it.start));
+        let is_parting =
+            |it: &u64| present.iter().any(|run| run.contains(it)) && !has_led(TurnNumber(*it));
+        let first = ends.filter(is_parting).fold(number, |min, it| min.min(TurnNumber(it)));
+
         let listing = self.list_turns(past, &Selection::from_turn(number)).await;
         let Some(entry) = listing.turns.first().filter(|it| it.number == number) else {
             let gap = listing.gaps.first().filter(|it| it.first <= number);
-            return gap.map_or(Ok(None), |it| Err(missing(number, &it.why)));
+            return gap.map_or(Ok(None), |it| Err(missing(number, it)));
         };
-        if entry.is_left_behind && review.purpose != Purpose::Fork {
+        let mut marks = past.points.iter().filter(|it| it.uid == entry.uid);
+        if marks.any(|it| it.left_behind_from.is_some_and(|from| from <= number))
+            && review.purpose != Purpose::Fork
+        {
             let why = format!(
-                "an earlier rewind has left turn {number} behind, so only a fork leads there"
+                "an earlier release has left turn {number} behind without noting which turns led to \
+                 it, so only a fork leads there"
             );
             return Err(NotFound::Refused { why, choices: Vec::new() });
         }
@@ -134,26 +156,60 @@ impl Restorer {
         let Some(period) = Period::archived(past, &review.spec, &then, place.chunks) else {
             return Ok(None);
         };
-        let is_proved = review.purpose == Purpose::RewindAgain;
-        if !is_proved && self.sight(&period, None).await?.chunks != place.chunks {
-            return Ok(None);
+        let mut found = outcome(Aim::Turn(number), false, &Sighting::default(), end);
+        add_calls(&mut found, calls_in(&listing, has_led));
+        // Only the replay can count the calls that the index lacks.
+        let is_whole = listing.gaps.is_empty() && !listing.has_more;
+        if review.purpose != Purpose::RewindAgain || !is_whole {
+            let seen = self.sight(&period, None).await?;
+            if seen.chunks != place.chunks {
+                return Ok(None);
+            }
+            let count = end.carried.effects.saturating_sub(seen.carried.effects);
+            add_calls(&mut found, (Vec::new(), count));
         }
-
-        let left = listing.turns.iter().filter(|it| entry.is_left_behind || !it.is_left_behind);
-        let left = Vec::from_iter(left);
-        let count: u64 = left.iter().map(|it| it.calls.len() as u64 + it.unlisted_calls).sum();
-        let calls = left.iter().flat_map(|it| &it.calls).take(EFFECTS_LISTED_MAX).cloned();
-        let sent = |Call { key, method, url, .. }| SentEffect { key, method, url };
-        let effects = Vec::from_iter(calls.map(sent));
-        Ok(Some(Found {
+        if first < number {
+            let selection = Selection { numbers: first.0..number.0, ..Selection::from_turn(first) };
+            let (calls, count) = calls_in(&self.list_turns(past, &selection).await, has_led);
+            let count = count + found.unlisted_effects + found.effects.len() as u64;
+            add_calls(&mut found, (calls, count));
+        }
+        let found = Found {
             uid: place.uid,
             chunks: place.chunks,
-            archived: Some(period.spec),
             may_recur: entry.cause == Cause::Stream,
-            unlisted_effects: count - effects.len() as u64,
-            effects,
-            ..conclude(Aim::Turn(number), (false, false), Sighting::default(), end)
-        }))
+            turns: found.turns.map(|it| Turns { first, ..it }),
+            returns_to: entry.is_left_behind.then_some(number),
+            ..found
+        };
+        Ok(Some((period, found)))
+    }
+
+    /// `seen` is the replay that has the moment. What lies between its end and the `end` has not been replayed.
+    async fn conclude(
+        &self,
+        review: &Review,
+        aim: Aim,
+        period: &Period,
+        seen: Sighting,
+        end: &Sighting,
+    ) -> Found {
+        let uid = period.spec.uid.clone();
+        let mut found = Found { uid, ..outcome(aim, period.reaches_end, &seen, end) };
+        if period.reaches_end {
+            return found;
+        }
+        let own = if found.uid == review.spec.uid { seen.issued_effects } else { 0 };
+        // Level 4 counted only those of one uid.
+        let later = (end.carried.effects.saturating_sub(seen.carried.effects))
+            .max(end.issued_effects.saturating_sub(own));
+        let count = later.saturating_add(seen.unlisted_effects) + seen.effects.len() as u64;
+        if let Some(Turns { first, .. }) = found.turns {
+            let listing = self.list_turns(&review.past, &Selection::from_turn(first)).await;
+            add_calls(&mut found, calls_in(&listing, |_| false));
+        }
+        add_calls(&mut found, (end.effects.clone(), count));
+        found
     }
 
     /// Returns which of the `periods` it has used. The fallback stands in if the latest cannot be replayed.
@@ -163,15 +219,34 @@ impl Restorer {
         periods: &[Period],
         sought: Option<TurnNumber>,
     ) -> Result<(usize, Sighting), NotFound> {
+        if review.has_only_points {
+            return Ok((0, self.listed_end(review).await));
+        }
         let end_of = async |index: usize| match review.has_diverged {
             true => self.skim(&periods[index], review.purpose).await,
             false => self.sight(&periods[index], sought).await,
         };
         let fallback = periods.iter().skip(1).position(|it| it.reaches_end).map(|it| it + 1);
-        match (end_of(0).await, fallback) {
-            (Err(NotFound::Unreadable(_)), Some(at)) => Ok((at, end_of(at).await?)),
-            (seen, _) => Ok((0, seen?)),
+        let (index, mut end) = match (end_of(0).await, fallback) {
+            (Err(NotFound::Unreadable(_)), Some(at)) => (at, end_of(at).await?),
+            (seen, _) => (0, seen?),
+        };
+        // Its last input is older than the checkpoint, so nothing says that it was the fatal one.
+        if let Some(unmarked) = end.unmarked.as_mut().filter(|it| it.before_input.is_none()) {
+            unmarked.after_output.get_or_insert(periods[index].lineage.checkpoint.chunks);
         }
+        Ok((index, end))
+    }
+
+    /// As much of a program's end as its kept points say.
+    async fn listed_end(&self, review: &Review) -> Sighting {
+        let mut end = Sighting::default();
+        if let Some(it) = self.list_turns(&review.past, &Selection::newest(1)).await.turns.pop() {
+            let (number, cause, at_ms, took_ms) = (it.number, it.cause, it.at_ms, it.took_ms);
+            end.turns.push((Turn { number, cause, at_ms, calls: 0, took_ms }, None));
+            end.carried.last_turn = number.0;
+        }
+        end
     }
 
     /// Loads the period's checkpoint, and reads the rest without running the guest.
@@ -204,7 +279,7 @@ impl Restorer {
         Ok(self.scheduler.run(Work::Restore, read).await)
     }
 
-    async fn sight(
+    pub(super) async fn sight(
         &self,
         period: &Period,
         sought: Option<TurnNumber>,
@@ -228,10 +303,10 @@ impl Restorer {
 }
 
 /// A segment that cannot be read may only have been replaced, which the leader can tell.
-fn missing(number: TurnNumber, why: &str) -> NotFound {
+fn missing(number: TurnNumber, Gap { why, .. }: &Gap) -> NotFound {
     let moment = format!("the moment before turn {number}");
     match why {
-        NOT_KEPT => {
+        Unread::Lost(lost) if lost == NOT_KEPT => {
             NotFound::Refused { why: format!("{moment} is not kept: {why}"), choices: Vec::new() }
         }
         _ => NotFound::Unreadable(format!("{moment} cannot be read: {why}")),
@@ -267,11 +342,10 @@ fn aim_of(review: &Review, end: &Sighting, periods: &[Period]) -> Result<Aim, No
         }
         (Some(Before::Turn(TurnNumber(1))), Some(_)) => Ok(Aim::BeforeInput),
         (Some(Before::Turn(TurnNumber(2))), Some(_)) => Ok(Aim::AfterOutput),
-        (None, Some(Unmarked { has_several: false, after_output: None, .. }))
-            if review.has_failed =>
-        {
-            Ok(Aim::BeforeInput)
-        }
+        (
+            None,
+            Some(Unmarked { before_input: Some(_), has_several: false, after_output: None }),
+        ) if review.has_failed => Ok(Aim::BeforeInput),
         (_, Some(_)) => refuse("an earlier release has run it, and has marked no turns".into()),
         (Some(Before::Turn(number)), None) if (1..=end.carried.last_turn).contains(&number.0) => {
             Ok(Aim::Turn(number))
@@ -306,7 +380,7 @@ fn position(aim: Aim, seen: &Sighting) -> Option<u64> {
 fn choices(end: &Sighting, periods: &[Period]) -> Vec<(TurnNumber, String)> {
     if let Some(Unmarked { after_output, .. }) = end.unmarked {
         let input = (TurnNumber(1), "before its last input, which may have been answered".into());
-        let output = (TurnNumber(2), "just after its last output to a user".into());
+        let output = (TurnNumber(2), "after its last output to a user".into());
         return std::iter::once(input).chain(after_output.map(|_| output)).collect();
     }
     let own = periods.iter().filter(|it| it.spec.uid == periods[0].spec.uid);
@@ -320,13 +394,8 @@ fn choices(end: &Sighting, periods: &[Period]) -> Vec<(TurnNumber, String)> {
     .collect()
 }
 
-/// `seen` is the replay that has the moment. What lies between its end and the `end` has not been replayed.
-fn conclude(
-    aim: Aim,
-    (reaches_end, is_same_uid): (bool, bool),
-    seen: Sighting,
-    end: &Sighting,
-) -> Found {
+/// What the replay that has `seen` the moment says, and the `end`.
+fn outcome(aim: Aim, reaches_end: bool, seen: &Sighting, end: &Sighting) -> Found {
     let first = match aim {
         Aim::Turn(number) => number,
         Aim::Upgrade => TurnNumber(seen.carried.last_turn.saturating_add(1)),
@@ -334,29 +403,48 @@ fn conclude(
     };
     let last = end.turns.last().map(|(turn, _)| turn.number).filter(|last| *last >= first);
     let cause = seen.sought.or(end.sought).map(|(turn, _)| turn.cause);
-    let Sighting { mut effects, mut unlisted_effects, .. } = seen;
-    let mut carried = if reaches_end { seen.carried } else { end.carried.clone() };
-    if !reaches_end {
-        // Earlier levels noted no firings, and none may happen twice.
-        if seen.unmarked.is_some() {
-            carried.firings.forgotten_ms = end.wall_ms;
-        }
-        let counted = if is_same_uid { seen.issued_effects } else { 0 };
-        let later = end.issued_effects.saturating_sub(counted);
-        let before = effects.len();
-        let new = Vec::from_iter(end.effects.iter().filter(|it| !effects.contains(it)).cloned());
-        effects.extend(new.into_iter().take(EFFECTS_LISTED_MAX.saturating_sub(before)));
-        unlisted_effects += later.saturating_sub((effects.len() - before) as u64);
+    let mut carried = if reaches_end { &seen.carried } else { &end.carried }.clone();
+    // Earlier levels noted no firings, and none may happen twice.
+    if !reaches_end && seen.unmarked.is_some() {
+        carried.firings.forgotten_ms = end.wall_ms;
     }
     Found {
         reaches_end,
         turns: last.map(|last| Turns { first, last }),
         is_unfinished: end.is_unfinished || end.rested_after < end.chunks,
-        has_timers_turn: end.unmarked.is_some() || end.last_timers_turn >= first.0,
+        has_timers_turn: end.unmarked.is_some() || end.carried.last_timers_turn >= first.0,
         may_recur: cause == Some(Cause::Stream),
-        effects,
-        unlisted_effects,
+        effects: seen.effects.clone(),
+        unlisted_effects: seen.unlisted_effects,
         carried,
         ..Found::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_without_marks_loses_its_last_input_unasked_only_if_that_is_seen_to_be_unanswered()
+    {
+        let review = Review {
+            spec: Default::default(),
+            old_code: None,
+            history: Default::default(),
+            past: Default::default(),
+            before: None,
+            handed_over: None,
+            is_rollback: false,
+            has_failed: true,
+            has_only_points: false,
+            has_diverged: false,
+            purpose: Purpose::Rewind,
+        };
+        for (before_input, expected) in [(Some(7), Some(Aim::BeforeInput)), (None, None)] {
+            let unmarked = Some(Unmarked { before_input, ..Unmarked::default() });
+            let end = Sighting { unmarked, ..Sighting::default() };
+            assert_eq!(aim_of(&review, &end, &[]).ok(), expected);
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! What is stored of a program, in types of its own.
 //!
-//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v4`],
+//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v5`],
 //! and a [`convert!`] beside its definition that converts in both directions. So a field can be
 //! reordered or renamed freely, and one that is added does not compile until somebody has decided
 //! whether it is stored.
 //!
 //! A released level never changes. The next one defines the types that differ, and [`stored`]
-//! points at it. [`decode_at`] brings what an earlier level wrote up to date. Levels 3 and 4 have the
+//! points at it. [`decode_at`] brings what an earlier level wrote up to date. Levels 3 to 5 have the
 //! types of level 2, with more variants at the ends of their enums.
 
 mod convert;
@@ -16,6 +16,7 @@ mod tests;
 pub(crate) mod v1;
 pub(crate) mod v2;
 pub(crate) mod v4;
+pub(crate) mod v5;
 
 use driftwood_protocol::envelope::{self, Unreadable};
 use driftwood_protocol::{FormatLevel, Spec};
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::convert::{Convert, Malformed, convert, require};
 /// The version that working types convert to and from.
-pub(crate) use self::v4 as stored;
+pub(crate) use self::v5 as stored;
 
 /// A spec in the form in which a recording keeps it.
 pub fn encode_spec(spec: &Spec) -> Vec<u8> {

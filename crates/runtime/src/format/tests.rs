@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use serde_reflection::{ContainerFormat, Format, Named, Tracer, TracerConfig, VariantFormat};
 
-use super::{Convert, v1, v2, v4};
+use super::{Convert, v1, v2, v5};
 use crate::record::Record;
 
 /// Its samples have values that would show a change in how numbers or bytes are encoded.
@@ -93,7 +93,7 @@ fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
 
 fn newest_layout() -> String {
     describe!(
-        v4,
+        v5,
         CallName,
         SdkTry,
         FollowUp,
@@ -105,7 +105,8 @@ fn newest_layout() -> String {
         Cause,
         Line,
         Reply,
-        Appendix
+        Appendix,
+        Addendum
     )
 }
 

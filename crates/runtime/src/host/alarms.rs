@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use driftwood_protocol::alarms::{Unfired, Watch, Watched};
 use driftwood_protocol::rewind::Firings;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +37,11 @@ pub(crate) fn decode_firings(bytes: &[u8]) -> Result<Firings, Malformed> {
     Convert::load(decode_whole::<stored::Firings>(bytes)?)
 }
 
+/// What a [`Record::Watched`](crate::record::Record::Watched) says.
+pub(crate) fn decode_watched(bytes: &[u8]) -> Result<Watched, Malformed> {
+    Convert::load(decode_whole::<stored::Watched>(bytes)?)
+}
+
 #[derive(Default)]
 pub(crate) struct Alarms {
     all: BTreeMap<String, Alarm>,
@@ -57,6 +63,11 @@ impl Alarms {
         self.bytes
     }
 
+    /// The hash of each one's id and when it is due, earliest first.
+    pub fn pending(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.by_time.iter().map(|(due_ms, id)| (hash_of_alarm(id), *due_ms))
+    }
+
     pub(super) fn set(&mut self, id: &str, alarm: Alarm) {
         self.remove(id);
         self.bytes += alarm.bytes(id);
@@ -71,20 +82,29 @@ impl Alarms {
         }
     }
 
-    /// Takes out the firings that have happened. `next_time` says when a cron pattern is due after a date.
+    /// Takes out the firings that have happened, and returns those. `next_time` says when a cron pattern is due
+    /// after a date.
     pub(super) fn skip_fired(
         &mut self,
         firings: &Firings,
+        unfired: &Unfired,
         next_time: impl Fn(&str, u64) -> Option<u64>,
-    ) {
-        for (id, alarm) in self.all.clone() {
-            let fired_ms = firings.fired_until_ms(hash_of_alarm(&id));
+    ) -> Vec<(u64, u64)> {
+        let (last, mut skipped) = (firings.by_alarm(), Vec::new());
+        for (place, (due_ms, id)) in self.by_time.clone().into_iter().enumerate() {
+            let hash = hash_of_alarm(&id);
+            let fired_ms = last.get(&hash).copied().unwrap_or(0).max(firings.forgotten_ms);
+            if due_ms > fired_ms || unfired.has(place) {
+                continue;
+            }
+            let alarm = self.all[&id].clone();
             match alarm.cron.as_ref().and_then(|cron| next_time(cron, fired_ms)) {
-                _ if alarm.due_ms > fired_ms => {}
                 Some(due_ms) => self.set(&id, Alarm { due_ms, ..alarm }),
                 None => self.remove(&id),
             }
+            skipped.push((hash, fired_ms));
         }
+        skipped
     }
 
     fn indexed(mut self) -> Result<Self, Malformed> {
@@ -94,6 +114,11 @@ impl Alarms {
 }
 
 impl Host {
+    pub(super) fn handle_firings(&mut self, firings: &Firings) {
+        self.firings.extend(firings);
+        self.watched.handle_firings(&firings.last);
+    }
+
     /// The earliest alarm, unless the guest has no room for another's request.
     pub fn next_alarm(&self) -> Option<(&String, &Alarm)> {
         let (_, id) = self.alarms.by_time.first().filter(|_| self.net.streams.takes_alarm())?;
@@ -103,4 +128,16 @@ impl Host {
 
 convert!(struct Alarm as stored::Alarm { due_ms, path, cron });
 convert!(struct Alarms as stored::Alarms { all } without { by_time, bytes } then Self::indexed);
+convert!(struct Watch as stored::Watch { fired_ms, forgotten_ms, until_ms });
+
+impl Convert<stored::Watched> for Watched {
+    fn store(&self) -> stored::Watched {
+        self.0.store()
+    }
+
+    fn load(stored: stored::Watched) -> Result<Self, Malformed> {
+        Convert::load(stored).map(Self)
+    }
+}
+
 convert!(struct Firings as stored::Firings { last, forgotten_ms });

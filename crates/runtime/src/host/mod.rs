@@ -20,13 +20,14 @@ mod wait;
 use std::sync::Arc;
 
 use bytes::Buf;
+use driftwood_protocol::alarms::Watched;
 use driftwood_protocol::rewind::Firings;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, FormatLevel, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::alarms::Alarms;
-pub(crate) use self::alarms::{Alarm, decode_firings, hash_of_alarm};
+pub(crate) use self::alarms::{Alarm, decode_firings, decode_watched, hash_of_alarm};
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 pub use self::console::Channel;
@@ -68,6 +69,7 @@ pub(crate) struct Host {
     pub grants: Grants,
     pub alarms: Alarms,
     pub firings: Firings,
+    pub watched: Watched,
     pub turns: Turns,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
@@ -91,6 +93,7 @@ impl Host {
             grants: Grants::default(),
             alarms: Alarms::default(),
             firings: Firings::default(),
+            watched: Watched::default(),
             turns: Turns::default(),
             wait,
             memory_limit: MemoryLimit::default(),
@@ -160,7 +163,8 @@ impl Host {
                     .set(id, Alarm { due_ms, path: path.into(), cron: cron.map(Into::into) });
             }
             Record::RemoveAlarm { id } => self.alarms.remove(id),
-            Record::Fired(bytes) => self.firings.extend(&decode_firings(bytes)?),
+            Record::Fired(bytes) => self.handle_firings(&decode_firings(bytes)?),
+            Record::Watched(bytes) => self.watched = decode_watched(bytes)?,
             Record::Predecessor(bytes) => self.succeed(bytes)?,
             Record::Files { piece, more } => self.fs.import(piece, more)?,
         }
@@ -326,7 +330,7 @@ impl Host {
 
 convert!(struct Host as stored::Host {
     clock, entropy, console, fs, net, grants, alarms, wait, memory_limit, exit_code, digest,
-} without { spec, interface, turns, firings });
+} without { spec, interface, turns, firings, watched });
 
 impl Host {
     pub fn store_appendix(&self) -> stored::Appendix {
@@ -337,6 +341,20 @@ impl Host {
             pings,
             firings: self.firings.store(),
         }
+    }
+
+    pub fn store_addendum(&self) -> stored::Addendum {
+        stored::Addendum {
+            watched: self.watched.store(),
+            earlier_effects: self.turns.earlier_effects,
+        }
+    }
+
+    /// Call it after [`Self::load_appendix`].
+    pub fn load_addendum(&mut self, addendum: stored::Addendum) -> Result<(), Malformed> {
+        let stored::Addendum { watched, earlier_effects } = addendum;
+        (self.watched, self.turns.earlier_effects) = (Convert::load(watched)?, earlier_effects);
+        Ok(())
     }
 
     pub fn load_appendix(&mut self, appendix: stored::Appendix) -> Result<(), Malformed> {

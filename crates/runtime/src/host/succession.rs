@@ -81,7 +81,8 @@ impl Host {
     /// Becomes the host of `child`, which has none of this program's connections, effects or alarms.
     pub fn fork(&mut self, child: &Spec, is_paused: bool) {
         self.spec = child.clone();
-        (self.alarms, self.firings) = Default::default();
+        (self.alarms, self.firings, self.watched) = Default::default();
+        self.turns.earlier_effects = self.all_effects();
         self.net.fork(&child.uid, is_paused);
         self.turns.inherit();
     }
@@ -95,13 +96,20 @@ impl Host {
         carried: &Carried,
         next_time: impl Fn(&str, u64) -> Option<u64>,
     ) {
-        let alarms = (self.spec.id == spec.id).then(|| std::mem::take(&mut self.alarms));
+        let own = (std::mem::take(&mut self.alarms), std::mem::take(&mut self.watched));
+        let own = (self.spec.id == spec.id).then_some(own);
         let fired = carried.firings.since(&self.firings);
         self.fork(spec, is_paused);
-        (self.alarms, self.firings) = (alarms.unwrap_or_default(), carried.firings.clone());
-        self.alarms.skip_fired(&fired, next_time);
+        (self.alarms, self.watched) = own.unwrap_or_default();
+        self.firings = carried.firings.clone();
+        self.watched.handle_firings(&self.alarms.skip_fired(&fired, &carried.unfired, next_time));
         self.net.streams.take_up(carried, self.clock.now());
-        self.turns.used = carried.last_turn;
+        self.turns.handle_rewind(carried);
+    }
+
+    /// How many effects the program has made, under this uid and before.
+    pub fn all_effects(&self) -> u64 {
+        self.turns.earlier_effects.saturating_add(self.net.issued_effects())
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the journal has said of a program's turns. The guest can see none of it.
 
+use driftwood_protocol::rewind::Carried;
 use driftwood_protocol::turn::{Cause, Turn, TurnNumber};
 
 use crate::format::{convert, stored};
@@ -20,6 +21,10 @@ pub(crate) enum Mark {
     Wake,
     /// What else the old code knew of its turns.
     Count { used: u64, last_of_timer: u64 },
+    /// And how many effects there had been.
+    Effects(u64),
+    /// A timer from before the turn may have made an effect within it.
+    Timer,
 }
 
 #[derive(Default)]
@@ -30,8 +35,10 @@ pub(crate) struct Turns {
     pub rested_at: Option<u64>,
     /// No number up to this one is free, since a rewind has left those turns behind.
     pub used: u64,
-    /// The number of the last turn that a timer began, or 0.
+    /// The number of the last turn in which a timer has acted, or 0.
     pub last_of_timer: u64,
+    /// How many effects the program has made under its earlier uids, also in turns that were left behind.
+    pub earlier_effects: u64,
     /// Whether the last turn has had more than one input.
     pub is_joined: bool,
     pub is_waking: bool,
@@ -67,6 +74,12 @@ impl Turns {
         (self.chunks_since_rest, self.chunks_since_turn) = (0, None);
     }
 
+    pub(super) fn handle_rewind(&mut self, carried: &Carried) {
+        self.used = carried.last_turn;
+        self.last_of_timer = self.last_of_timer.max(carried.last_timers_turn);
+        self.earlier_effects = self.earlier_effects.max(carried.effects);
+    }
+
     pub(super) fn apply(&mut self, mark: Mark) {
         match mark {
             Mark::Turn(turn) => {
@@ -83,6 +96,8 @@ impl Turns {
             Mark::Rest { calls } => (self.rested_at, self.is_waking) = (Some(calls), false),
             Mark::Join => self.is_joined = true,
             Mark::Wake => self.is_waking = true,
+            Mark::Effects(count) => self.earlier_effects = count,
+            Mark::Timer => self.last_of_timer = self.last.map_or(0, |turn| turn.number.0),
             Mark::Count { used, last_of_timer } => {
                 (self.used, self.last_of_timer, self.chunks_since_turn) =
                     (used, last_of_timer, None);
@@ -93,7 +108,7 @@ impl Turns {
 
 convert!(struct Turns as stored::Turns {
     last, rested_at, used, last_of_timer, is_joined, is_waking, chunks_since_rest, chunks_since_turn,
-});
+} without { earlier_effects });
 convert!(struct Turn as stored::Turn { number, cause, at_ms, calls, took_ms });
 convert!(struct TurnNumber(u64));
 convert!(enum Cause as stored::Cause { Request, Message, Parent, Alarm, Timer, Stream, Start });

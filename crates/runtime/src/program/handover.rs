@@ -50,6 +50,7 @@ pub(super) struct Legacy {
     pub last_turn: Option<Turn>,
     /// See [`Mark::Count`](crate::host::Mark::Count).
     pub turn_counts: (u64, u64),
+    pub effects: u64,
 }
 
 /// Gets a live program's state from it, at a moment when it is between turns. Times are uptimes.
@@ -289,6 +290,7 @@ impl Handover {
         let parents_calls = host.net.streams.carry_parents_calls().into();
         let (last_turn, turn_counts) =
             (host.turns.last, (host.turns.used, host.turns.last_of_timer));
+        let effects = host.all_effects();
         let (state, alarms) = (Bytes::from(state), recorder.carry_alarms().into());
         let plan = self.question(recorder).filter(|_| head.as_ref().is_some_and(is_by_plan));
         let is_dry_run = self.dry_run.is_some();
@@ -305,6 +307,7 @@ impl Handover {
             predecessor,
             last_turn,
             turn_counts,
+            effects,
         };
         let legacy = format::encode_within(&legacy, LEGACY_BYTES_MAX).ok_or_else(|| {
             let most = LEGACY_BYTES_MAX >> 20;

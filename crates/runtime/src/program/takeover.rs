@@ -54,6 +54,7 @@ impl Takeover {
             predecessor,
             last_turn,
             turn_counts,
+            effects,
         } = format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
         program.recorder.lock().inherit_alarms(&alarms).map_err(|_| UNUSABLE)?;
         admit(
@@ -65,6 +66,7 @@ impl Takeover {
         }
         let (used, last_of_timer) = turn_counts;
         admit(&mut program.recorder.lock(), Record::Turn(Mark::Count { used, last_of_timer }))?;
+        admit(&mut program.recorder.lock(), Record::Turn(Mark::Effects(effects)))?;
         Ok(Self {
             put: Some(Call::about_state(
                 &mut program.recorder.lock(),

@@ -1,5 +1,6 @@
 //! Watches a replay for one turn, and for all that the program did from there on.
 
+use driftwood_protocol::alarms::PENDING_MAX;
 use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
 use driftwood_protocol::rewind::{CHOICES_MAX, Carried, Firings, Sighting, Unmarked};
 use driftwood_protocol::turn::TurnNumber;
@@ -75,7 +76,8 @@ impl Lookout {
             is_unfinished: turns.under_way().is_some()
                 || host.exit_code().is_some() && is_in_last_turn,
             is_joined: turns.is_joined,
-            last_timers_turn: turns.last_of_timer,
+            alarms: host.alarms.pending().take(PENDING_MAX).collect(),
+            watched: host.watched.clone(),
             rested_after: seen.chunks.saturating_sub(turns.chunks_since_rest),
             unmarked: turns.rested_at.is_none().then_some(unmarked),
             issued_effects: host.net.issued_effects(),
@@ -83,6 +85,8 @@ impl Lookout {
             wall_ms: host.clock.wall() / 1_000_000,
             carried: Carried {
                 last_turn: turns.next_number().0 - 1,
+                last_timers_turn: turns.last_of_timer,
+                effects: host.all_effects(),
                 ..host.net.streams.carry_over_rewind(host.spec(), seen.carried)
             },
             ..seen

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::lookout::Lookout;
 pub use self::notes::notes_in;
 pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing, next_time};
-pub use self::skimming::skim;
+pub use self::skimming::{firings_in, skim};
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};

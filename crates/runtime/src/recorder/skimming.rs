@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::Serials;
-use driftwood_protocol::rewind::{CARRIED_MAX, CHOICES_MAX, Sighting};
+use driftwood_protocol::rewind::{CARRIED_MAX, CHOICES_MAX, Carried, Sighting};
+use driftwood_protocol::trace::Note;
 use driftwood_protocol::turn::Cause;
 
 use crate::chunk::records_in;
-use crate::format::{Convert, stored};
-use crate::host::{Arrival, Mark, Streams, decode_firings, last_of_keys};
+use crate::format::{Convert, decode_whole, stored};
+use crate::host::{Arrival, Mark, Streams, decode_firings, decode_watched, last_of_keys};
 use crate::record::Record;
 
 /// More streams than a program opens between two checkpoints. A serial that is skipped does no harm.
@@ -40,7 +41,14 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
                 Record::Network(Arrival::AnchorLost(it)) => _ = serials.remove(&it),
                 Record::Network(Arrival::KeepName(name)) => carried.late_names.push(name),
                 Record::Fired(bytes) => {
-                    decode_firings(bytes).iter().for_each(|it| carried.firings.extend(it));
+                    let firings = decode_firings(bytes).unwrap_or_default();
+                    carried.firings.extend(&firings);
+                    seen.watched.handle_firings(&firings.last);
+                }
+                Record::Watched(bytes) => seen.watched = decode_watched(bytes).unwrap_or_default(),
+                Record::Note(bytes) if matches!(decode_whole(bytes), Ok(Note::Called { .. })) => {
+                    carried.effects += 1;
+                    seen.issued_effects += 1;
                 }
                 Record::Network(Arrival::ParentsCalls(bytes)) => {
                     let mut streams = Streams::default();
@@ -62,6 +70,14 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
     seen.is_unfinished = true;
 }
 
+/// The alarms that `chunk` says have fired, by the hashes of their ids, and when.
+pub fn firings_in(chunk: &[u8]) -> impl Iterator<Item = (u64, u64)> {
+    records_in(chunk).flat_map(|record| match record {
+        Record::Fired(bytes) => decode_firings(bytes).unwrap_or_default().last,
+        _ => Vec::new(),
+    })
+}
+
 fn serials_of(predecessor: &[u8]) -> Option<BTreeMap<Boot, Serials>> {
     let (stored::Predecessor { serials, .. }, _) = postcard::take_from_bytes(predecessor).ok()?;
     Convert::load(serials).ok()
@@ -69,22 +85,24 @@ fn serials_of(predecessor: &[u8]) -> Option<BTreeMap<Boot, Serials>> {
 
 fn handle_mark(seen: &mut Sighting, mark: Mark) {
     seen.unmarked = None;
-    let last_turn = &mut seen.carried.last_turn;
+    let Carried { last_turn, last_timers_turn, effects, .. } = &mut seen.carried;
     match mark {
         Mark::Turn(turn) => {
             *last_turn = turn.number.0.max(*last_turn);
             seen.turns.drain(..seen.turns.len().saturating_sub(CHOICES_MAX - 1));
             seen.turns.push((turn, Some(seen.chunks)));
             if turn.cause == Cause::Timer {
-                seen.last_timers_turn = turn.number.0;
+                *last_timers_turn = turn.number.0;
             }
         }
         Mark::Finish { took_ms, .. } => {
             seen.turns.last_mut().into_iter().for_each(|it| it.0.took_ms = Some(took_ms));
         }
         Mark::Count { used, last_of_timer } => {
-            (*last_turn, seen.last_timers_turn) = (used.max(*last_turn), last_of_timer);
+            (*last_turn, *last_timers_turn) = (used.max(*last_turn), last_of_timer);
         }
+        Mark::Effects(count) => *effects = count.saturating_add(seen.issued_effects),
+        Mark::Timer => *last_timers_turn = *last_turn,
         Mark::Rest { .. } | Mark::Join | Mark::Wake => {}
     }
 }

@@ -19,8 +19,8 @@
 
 use driftwood_protocol::turn::{Cause, Turn};
 
-use super::{Mode, Recorder};
-use crate::host::{Arrival, Host, Mark};
+use super::{Mode, Pause, Recorder};
+use crate::host::{Arrival, Host, Instant, Mark};
 use crate::record::Record;
 use crate::{Fault, Input, Step};
 
@@ -39,11 +39,23 @@ pub(super) struct Watch {
     writes_to_users: u64,
     /// The last turn, as the embedder knows it.
     told: Option<Turn>,
+    /// When the first timer is due that the guest had before this turn. After a restore, any may be that old.
+    old_timer_at: Option<Instant>,
+    /// How many effects it had made when a timer that may be that old woke it within the turn.
+    effects_at_timer: Option<u64>,
 }
 
 impl Watch {
     pub fn new(writes_to_users: u64) -> Self {
-        Self { woke_at_ms: None, woke_at_steps: 0, has_news: false, writes_to_users, told: None }
+        Self {
+            woke_at_ms: None,
+            woke_at_steps: 0,
+            has_news: false,
+            writes_to_users,
+            told: None,
+            old_timer_at: Some(0),
+            effects_at_timer: None,
+        }
     }
 }
 
@@ -96,6 +108,7 @@ impl Recorder {
 
     /// The guest is about to run.
     pub fn handle_wake(&mut self) {
+        self.look_for_old_timer();
         if self.may_begin_turn() && self.watch().is_some_and(|it| it.woke_at_ms.is_none()) {
             let woke = (Some(self.wall_ms()), self.state.steps);
             self.watch().into_iter().for_each(|it| (it.woke_at_ms, it.woke_at_steps) = woke);
@@ -114,17 +127,50 @@ impl Recorder {
             Err(_) => return,
         };
         self.begin_turn_if_it_acted(has_failed);
+        let waits = match end {
+            Ok(Step::Blocked { .. }) => true,
+            // The next input is in the inbox already. A strict guest's user has its answer before the guest waits.
+            Ok(Step::Yielded) => self.has_just_blocked(),
+            _ => false,
+        };
+        self.mark_old_timer(waits);
         let host = &self.state.host;
-        let is_over = match end {
+        let is_over = match waits {
             _ if has_failed => false,
-            Ok(Step::Blocked { .. }) if host.wait.is_deaf() => false,
-            Ok(Step::Blocked { .. }) => {
-                host.turns.under_way().is_none() || !host.net.streams.has_open_work()
-            }
-            _ => host.exit_code().is_some(),
+            true if host.wait.is_deaf() => false,
+            true => host.turns.under_way().is_none() || !host.net.streams.has_open_work(),
+            false => host.exit_code().is_some(),
         };
         if is_over {
             self.rest();
+        }
+    }
+
+    fn has_just_blocked(&self) -> bool {
+        self.pause == Some(Pause::Blocked) && !self.state.host.is_runnable() && !self.has_own_work()
+    }
+
+    /// A rewind to before the turn brings such a timer back, and it would then make its effect again.
+    fn look_for_old_timer(&mut self) {
+        let (Mode::Live(live), host) = (&mut self.mode, &self.state.host) else { return };
+        let is_due = |at: Option<Instant>| at.is_some_and(|it| it <= host.clock.now());
+        if host.turns.under_way().is_some_and(|it| it.number.0 != host.turns.last_of_timer)
+            && is_due(host.wait.deadline().filter(|_| host.wait.is_blocked()))
+            && is_due(live.turns.old_timer_at)
+        {
+            live.turns.effects_at_timer.get_or_insert(host.net.issued_effects());
+        }
+    }
+
+    fn mark_old_timer(&mut self, waits: bool) {
+        let effects = self.state.host.net.issued_effects();
+        let Some(watch) = self.watch() else { return };
+        if watch
+            .effects_at_timer
+            .take_if(|it| waits || *it < effects)
+            .is_some_and(|it| it < effects)
+        {
+            self.mark(Mark::Timer);
         }
     }
 
@@ -160,7 +206,8 @@ impl Recorder {
     fn begin_turn(&mut self, cause: Cause, at_ms: u64, calls: u64) {
         let number = self.state.host.turns.next_number();
         self.mark(Mark::Turn(Turn { number, cause, at_ms, calls, took_ms: None }));
-        self.watch().into_iter().for_each(|it| it.woke_at_ms = None);
+        let timer_at = self.state.host.wait.deadline();
+        self.watch().into_iter().for_each(|it| (it.woke_at_ms, it.old_timer_at) = (None, timer_at));
     }
 
     fn rest(&mut self) {

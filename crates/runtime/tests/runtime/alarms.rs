@@ -238,7 +238,10 @@ fn an_alarm_that_comes_due_in_an_upgrade_fires_in_whichever_code_goes_on() {
 
     // A rewind of the new code must know of the old code's firing too.
     new.program.look_out_for(None, 0);
-    assert_eq!(new.program.take_sighting().carried.firings.last.len(), 3);
+    let seen = new.program.take_sighting();
+    assert_eq!(seen.carried.firings.last.len(), 3);
+    // It never forgets those of the alarms that it was given.
+    assert_eq!(seen.watched.0.values().filter(|it| it.fired_ms > 0).count(), 2);
 }
 
 /// That is how RFC 9112 says that a server should close.

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::alarms::Doubts;
 use driftwood_protocol::copy::{Change, Request, Work};
 use driftwood_protocol::fork::{Cut, ForkTerms};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::rewind::{FIRINGS_MAX, Sighting};
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_protocol::turn::TurnNumber;
-use driftwood_protocol::{FileLimits, FormatLevel, JournalMode, Spec};
-use driftwood_runtime::{Input, Program, skim};
+use driftwood_protocol::{FileLimits, FormatLevel, Frame, JournalMode, Serial, Spec, StreamId};
+use driftwood_runtime::{Input, Program, Step, firings_in, skim};
 
 use crate::alarms::{NINE, rings, set};
+use crate::clocks::{MONOTONIC, SECOND, poll, timer};
 use crate::effects::{ANSWER, REQUEST};
 use crate::rig::{ANCHOR, Disruption, spec};
 use crate::scripted::*;
@@ -100,7 +102,9 @@ fn a_turn_begins_after_the_last_chunk_that_ended_at_rest_whatever_happens_to_the
         assert_eq!(replay_until(guest, chunks + 1).last_turn().map(|it| it.number.0), Some(2));
 
         let last = sight(guest, None);
-        assert!(last.is_unfinished && last.effects.len() == 1 && last.last_timers_turn == 0);
+        assert!(
+            last.is_unfinished && last.effects.len() == 1 && last.carried.last_timers_turn == 0
+        );
     });
 }
 
@@ -112,7 +116,7 @@ fn the_moment_before_a_timers_turn_is_before_its_clock_has_moved() {
         write_after_a_timer(guest, fd, "\x01\x01a");
         let seen = sight(guest, None);
         let (turn, chunks) = seen.sought.unwrap();
-        assert_eq!(seen.last_timers_turn, turn.number.0);
+        assert_eq!(seen.carried.last_timers_turn, turn.number.0);
 
         let mut before = replay_until(guest, chunks);
         before.set_paused(true);
@@ -120,6 +124,51 @@ fn the_moment_before_a_timers_turn_is_before_its_clock_has_moved() {
         (0..5).for_each(|_| _ = before.run().unwrap());
         assert_eq!(before.calls(), turn.calls, "with a {journal:?} journal");
     }
+}
+
+#[test]
+fn a_timer_from_before_a_turn_that_calls_within_it_counts_as_a_timers_turn() {
+    for (is_old, expected) in [(true, 1), (false, 0)] {
+        let guest = &mut ScriptedGuest::new();
+        let model = guest.connect("model:80").unwrap();
+        let call = |guest: &mut ScriptedGuest| {
+            poll(guest, &[timer(MONOTONIC, SECOND, false)]);
+            let (args, bytes) = ([model, IOVEC, 1, OUT], REQUEST.as_bytes());
+            guest.queue_call("fd_write", &args, (DATA, bytes.len() as u64), bytes);
+        };
+        is_old.then(|| call(guest));
+        guest.run_until_idle();
+        guest.connect_as(ANCHOR, Opening::Ingress);
+        guest.run_until_idle();
+        (!is_old).then(|| call(guest));
+        guest.run_until_idle();
+        guest.world.advance(2 * SECOND);
+        guest.outcome().unwrap().unwrap();
+        let seen = sight(guest, None);
+        assert_eq!((seen.turns.len(), seen.effects.len()), (1, 1));
+        assert_eq!(seen.carried.last_timers_turn, expected);
+    }
+}
+
+#[test]
+fn a_strict_programs_request_that_follows_an_answer_begins_a_turn_of_its_own() {
+    let spec = Spec { journal: JournalMode::Strict, ..spec() };
+    let guest = &mut ScriptedGuest::with(spec, Disruption::Nothing);
+    let (_, fd) = accept(guest);
+    guest.queue_call(
+        "fd_write",
+        &[fd, IOVEC, 1, OUT],
+        (DATA, ANSWER.len() as u64),
+        ANSWER.as_bytes(),
+    );
+    guest.queue_call("fd_close", &[fd], (0, 0), b"");
+    assert_eq!(guest.step().unwrap(), Step::AwaitingSync);
+    let next = StreamId { anchor: ANCHOR, serial: Serial::Ingress(2) };
+    guest.program.deliver(Input::Frame(next, Frame::Open(Opening::Ingress.into())));
+    guest.run_until_idle();
+    let seen = sight(guest, None);
+    let turns = Vec::from_iter(seen.turns.iter().map(|it| (it.0.number.0, it.0.is_under_way())));
+    assert_eq!((turns, seen.is_joined), (vec![(1, false), (2, true)], false));
 }
 
 #[test]
@@ -214,21 +263,29 @@ fn a_rewound_program_has_that_moments_alarms_less_the_firings_though_none_is_rep
 }
 
 #[test]
-#[should_panic = "a known issue"]
 fn a_rewind_brings_back_a_cancelled_alarm_however_many_others_have_fired_since() {
     let guest = &mut ScriptedGuest::new();
-    set(guest, "cancelled", NINE);
+    ["a", "cancelled", "z"].into_iter().for_each(|id| set(guest, id, NINE));
     assert!(serves(guest, Opening::Ingress));
     let turn = guest.program.last_turn().unwrap().number.0;
     set(guest, "cancelled", r#"{"at": "2030-01-01T00:00:00Z", "path": "/"}"#);
     guest.world.advance(HOUR + Duration::from_secs(1));
+    assert_eq!(rings(guest), ["a", "z"]);
     for id in 0..=FIRINGS_MAX {
         set(guest, &id.to_string(), NINE);
         assert_eq!(rings(guest), [id.to_string()]);
     }
 
-    rewind_with(guest, turn, glimpse(guest, guest.chunks.len()));
-    assert_eq!(rings(guest), ["cancelled"], "a known issue");
+    let moment = usize::try_from(sight(guest, Some(turn)).sought.unwrap().1).unwrap();
+    let mut end = glimpse(guest, guest.chunks.len());
+    let mut doubts = Doubts::new(&glimpse(guest, moment), &end.carried.firings, &end.watched);
+    for chunk in &guest.chunks[moment..] {
+        doubts.handle_firings(&Vec::from_iter(firings_in(chunk)));
+    }
+    doubts.handle_all_before(u64::MAX);
+    end.carried.unfired = doubts.finish().0;
+    rewind_with(guest, turn, end);
+    assert_eq!(rings(guest), ["cancelled"]);
 }
 
 #[test]

@@ -12,8 +12,11 @@ use crate::api::logs::TIME_MS_MAX;
 use crate::view::{Bodies, CallView, MessageView, MissingTurns, Said, Text, TracedTurn, TurnList};
 
 pub fn list(Listing { turns, gaps, has_more }: Listing, mask: &Mask) -> TurnList {
-    let missing =
-        gaps.into_iter().map(|Gap { first, last, why }| MissingTurns { first, last, why });
+    let missing = gaps.into_iter().map(|Gap { first, last, why }| MissingTurns {
+        first,
+        last,
+        why: why.to_string(),
+    });
     let missing = Vec::from_iter(missing);
     let turns = turns.into_iter().map(|entry| {
         let before =

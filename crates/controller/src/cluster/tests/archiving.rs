@@ -2,7 +2,7 @@ use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{Order, Report};
 use driftwood_protocol::past::{Copied, Copying, Segment};
 use driftwood_protocol::rewind::{Before, NotFound};
-use driftwood_protocol::trace::Unread;
+use driftwood_protocol::trace::{Poll, Question, Reader, Unread};
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Checkpoint, KeyId, Layer, ModuleHash, Tag, is_superseded};
 
@@ -196,6 +196,24 @@ fn code_of_a_forgotten_revision_is_known_to_every_leader_until_its_records_are_c
     }
     assert_eq!(modules, [Some("old".to_owned()), Some("new".to_owned())]);
     assert!(world.cluster.named_program("p").unwrap().former_specs.is_empty());
+}
+
+#[test]
+fn a_past_is_left_open_for_its_writer_and_has_no_known_end_for_any_other_reader() {
+    let mut world = world("1d");
+    checkpoint(&mut world, 1);
+    let owner = world.owner("p");
+    let boot = world.node(&owner).hello.boot;
+    for (reader, is_owner) in [(Reader::Any, true), (Reader::Not(boot), false)] {
+        let poll = Poll { reading: 1, question: Question::Turn(TurnNumber(1)), offset: 0 };
+        world.ask(Command::ReadPast("p".into(), poll, reader));
+        let mut orders = world.nodes.values_mut().flat_map(|it| it.received.drain(..));
+        let past =
+            orders.find_map(|it| if let Order::ReadPast(.., it) = it { Some(it) } else { None });
+        let past = past.unwrap();
+        let is_open = past.points.last().unwrap().lineage.open_span().is_some();
+        assert_eq!((is_open, past.is_end_unknown), (is_owner, !is_owner));
+    }
 }
 
 #[test]

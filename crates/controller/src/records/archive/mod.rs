@@ -13,7 +13,7 @@ mod thinning;
 use std::collections::BTreeSet;
 
 use driftwood_protocol::past::{Copied, Copying, Point, Retention, Segment, join_spans};
-use driftwood_protocol::turn::TurnNumber;
+use driftwood_protocol::rewind::Turns;
 use driftwood_protocol::{Checkpoint, History, KeyId, Layer, Lineage, ModuleHash, Position, Span};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ pub struct Archive {
     points: Vec<KeptPoint>,
     /// No segment with a lower serial is ever taken on again, so those that are not named may be deleted.
     next_serial: u64,
+    /// See [`Past::rewinds`](driftwood_protocol::past::Past::rewinds).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rewinds: Vec<Turns>,
 }
 
 /// Times are by the [cluster's clock](super::Settings::clock_ms), so that no wrong date deletes a history.
@@ -133,6 +136,10 @@ impl Archive {
         self.next_serial
     }
 
+    pub fn rewinds(&self) -> &[Turns] {
+        &self.rewinds
+    }
+
     /// Each point, and the later checkpoints within it.
     pub fn points(&self) -> impl Iterator<Item = (&Point, impl Iterator<Item = &Checkpoint>)> {
         self.points.iter().map(|it| (&it.point, it.shortcuts.iter().map(|it| &it.0)))
@@ -201,11 +208,8 @@ impl Archive {
         (last.point.end, last.ended_ms, last.uncopied) = (next.end, now_ms, last.uncopied + 1);
     }
 
-    /// A rewind has gone back to just before this turn.
-    pub fn leave_behind(&mut self, first: TurnNumber) {
-        for KeptPoint { point, .. } in &mut self.points {
-            point.left_behind_from = Some(point.left_behind_from.map_or(first, |it| it.min(first)));
-        }
+    pub fn handle_rewind(&mut self, skipped: Turns) {
+        self.rewinds.extend(self.points.first().map(|_| skipped));
     }
 
     /// Thins and drops the oldest points, until the rest are within `retention`.
@@ -218,7 +222,7 @@ impl Archive {
                 retention.is_none() || self.points[oldest].expires_ms(retention) <= now_ms;
             let fits = self.points.len() <= POINTS_MAX && self.segments().count() <= SEGMENTS_MAX;
             if !has_expired && fits && self.bytes(history) <= size_bytes {
-                return;
+                break;
             }
             if has_expired || self.points.len() > 1 || self.points[oldest].shortcuts.is_empty() {
                 self.points.remove(oldest);
@@ -228,6 +232,9 @@ impl Archive {
             // A segment that was written for nothing must go too, and no later one may come to condemn it.
             self.next_serial += u64::from(self.points.is_empty());
         }
+        let oldest = self.points.first().map(|it| it.point.lineage.segments.first());
+        let first_turn = oldest.map_or(u64::MAX, |it| it.map_or(0, |it| it.turns.start));
+        self.rewinds.retain(|it| it.last.0 >= first_turn.saturating_sub(1));
     }
 
     /// Of the checkpoints whose records have been copied, only the last few that are far enough apart stay.

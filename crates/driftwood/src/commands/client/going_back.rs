@@ -83,6 +83,9 @@ impl Rewind {
             let left = turns.map_or("its end".to_owned(), |it| it.to_string());
             text += &format!("It has left {left} behind, which the paused fork {fork} keeps until you remove it.\n");
             text += &calls("These calls may have been carried out:", effects, *unlisted_effects);
+            if let count @ 1.. = rewound.alarms_in_doubt {
+                text += &format!("Alarms that count as fired, since nothing that is kept says whether they have: {count}\n");
+            }
             if !children.is_empty() {
                 text += &format!("Its children are not rewound: {}\n", children.join(", "));
             }

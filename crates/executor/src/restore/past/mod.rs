@@ -1,6 +1,7 @@
 //! Reads a program's [past](driftwood_protocol::past), from segments, from logs and from this executor's memory.
 
 mod copying;
+mod firings;
 mod transcript;
 mod turns;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::past::{Past, Point, Segment};
 use driftwood_protocol::trace::{Listing, Selection, Unread};
+use driftwood_protocol::turn::TurnNumber;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -24,7 +25,7 @@ const JOURNAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Where some of a point's notes are.
 #[derive(Clone, Copy)]
-enum Source<'a> {
+pub(super) enum Source<'a> {
     Segment(&'a Segment),
     /// In its spans, from this chunk on.
     Spans(u64),
@@ -52,16 +53,26 @@ impl Restorer {
                     (notes.map(|notes| (it.chunks.clone(), notes)), Some(it.turns.end))
                 }
                 (Source::Spans(from), _) => {
-                    (self.read_notes(past.program, point, from).await, None)
+                    let read = self.read_notes(past.program, point, from).await;
+                    (
+                        read.map_err(|why| if past.is_end_unknown { unknown_end() } else { why }),
+                        None,
+                    )
                 }
                 _ => (Err(Unread::Lost("they could not be copied from the journal".into())), None),
             };
             match read {
                 Ok((chunks, notes)) => lister.handle_notes(point, chunks, notes),
-                Err(why) => lister.handle_loss(why.to_string(), until),
+                Err(why) => lister.handle_loss(why, until),
             }
         }
-        let listing = lister.finish();
+        if past.is_end_unknown {
+            lister.handle_loss(unknown_end(), None);
+        }
+        let (mut listing, present) = (lister.finish(), past.turns_before(TurnNumber(u64::MAX)));
+        for turn in &mut listing.turns {
+            turn.is_left_behind |= !present.iter().any(|it| it.contains(&turn.number.0));
+        }
         let has_earlier = selection.prefers_newest
             && first > selection.numbers.start.max(1)
             && listing.turns.len() >= selection.limit;
@@ -102,12 +113,16 @@ impl Restorer {
     }
 }
 
+fn unknown_end() -> Unread {
+    Unread::Unavailable("the executor that has its latest records cannot be asked just now".into())
+}
+
 fn late(what: &str) -> Unread {
     Unread::Unavailable(format!("{what} has not answered in time"))
 }
 
 /// In order, and without those that only repeat earlier ones.
-fn sources(past: &Past) -> Vec<(&Point, Source<'_>)> {
+pub(super) fn sources(past: &Past) -> Vec<(&Point, Source<'_>)> {
     let (mut sources, mut cursor) = (Vec::new(), ("", 0));
     for point in &past.points {
         let mut known = if cursor.0 == point.uid { cursor.1 } else { 0 };

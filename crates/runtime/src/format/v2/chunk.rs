@@ -205,4 +205,10 @@ pub(crate) enum Record<'a> {
     },
     /// From level 4 on. Holds `Firings`.
     Fired(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From level 5 on. Holds `Watched`.
+    Watched(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From level 5 on.
+    CountEffects(u64),
+    /// From level 5 on.
+    TimerInTurn,
 }

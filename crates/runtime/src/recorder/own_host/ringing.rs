@@ -107,9 +107,12 @@ impl Recorder {
 impl Recorder {
     pub fn carry_alarms(&self) -> Vec<u8> {
         let host = &self.state.host;
-        format::encode::<(stored::Alarms, stored::Firings)>(&(
+        let (pending, now_ms) =
+            (host.alarms.pending().map(|it| it.0), host.clock.wall() / 1_000_000);
+        format::encode::<(stored::Alarms, stored::Firings, stored::Watched)>(&(
             host.alarms.store(),
             host.firings.store(),
+            host.watched.with(pending, &host.firings, now_ms).store(),
         ))
     }
 
@@ -118,8 +121,9 @@ impl Recorder {
     }
 
     pub fn inherit_alarms(&mut self, carried: &[u8]) -> Result<(), Malformed> {
-        let (stored::Alarms { all }, firings) = format::decode_whole(carried)?;
+        let (stored::Alarms { all }, firings, watched) = format::decode_whole(carried)?;
         self.note_firings(&firings);
+        self.admit_own(Record::Watched(&format::encode::<stored::Watched>(&watched)));
         self.set_trial(Trial::Inheriting(Convert::load(Vec::from_iter(all))?));
         Ok(())
     }

@@ -1,0 +1,26 @@
+//! A program's state at format level 5.
+//!
+//! A checkpoint is that of [level 4](super::v4), followed by an [`Addendum`].
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use super::v4::*;
+
+/// A checkpoint of an earlier level has the default.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Addendum {
+    pub watched: Watched,
+    pub earlier_effects: u64,
+}
+
+/// By the hash of an alarm's id.
+pub(crate) type Watched = BTreeMap<u64, Watch>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Watch {
+    pub fired_ms: u64,
+    pub forgotten_ms: u64,
+    pub until_ms: u64,
+}
