@@ -3,7 +3,6 @@
 //! Neither the store nor this machine's disk is trusted. A module must have the hash that the
 //! controller names, and machine code the tag that only the controller's key makes.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -16,9 +15,10 @@ use driftwood_protocol::{ModuleHash, UnsupportedFormat};
 use driftwood_runtime::{Artifact, CodeGenerator, Engine, LoadError};
 use driftwood_worker::{Launcher, Template};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use crate::audit::Auditor;
+use crate::loaded_modules::LoadedModules;
 use crate::mail::News;
 use crate::meters::Meters;
 use crate::progress::{Wait, waiting_for};
@@ -60,10 +60,8 @@ pub struct Templates {
     launcher: Arc<dyn Launcher>,
     /// Machine code is kept here, so that a restart need not download it.
     dir: Option<PathBuf>,
-    cells: Mutex<BTreeMap<ModuleHash, Arc<Cell>>>,
+    loaded: Mutex<LoadedModules>,
 }
-
-type Cell = OnceCell<Arc<dyn Template>>;
 
 impl Templates {
     pub fn new(
@@ -72,17 +70,7 @@ impl Templates {
         launcher: Arc<dyn Launcher>,
         dir: Option<PathBuf>,
     ) -> Self {
-        Self { engine: Mutex::new(engine), compiler, launcher, dir, cells: Mutex::default() }
-    }
-
-    /// The module's cell, which is a new one if its zygote has died.
-    fn cell(&self, hash: &ModuleHash) -> Arc<Cell> {
-        let mut cells = self.cells.lock();
-        let cell = cells.entry(hash.clone()).or_default();
-        if cell.get().is_some_and(|template| !template.is_usable()) {
-            *cell = Arc::default();
-        }
-        cell.clone()
+        Self { engine: Mutex::new(engine), compiler, launcher, dir, loaded: Mutex::default() }
     }
 
     fn path(&self, hash: &ModuleHash) -> Option<PathBuf> {
@@ -98,7 +86,7 @@ impl Templates {
         let files = self.dir.iter().filter_map(|dir| fs::read_dir(dir).ok()).flatten().flatten();
         for path in files.map(|file| file.path()) {
             let is_its = |hash: &ModuleHash| path.file_stem().is_some_and(|it| *it == *hash.0);
-            let is_wanted = wanted.iter().chain(self.cells.lock().keys()).any(is_its);
+            let is_wanted = wanted.iter().chain(self.loaded.lock().wanted()).any(is_its);
             if !is_wanted {
                 _ = fs::remove_file(path);
             }
@@ -155,19 +143,19 @@ impl Modules {
         *engine = engine.with_key(key);
     }
 
+    /// Those that a worker can be started for with no help from the store.
     pub fn loaded(&self) -> Vec<ModuleHash> {
-        let cells = self.templates.cells.lock();
-        cells.iter().filter(|(_, cell)| cell.initialized()).map(|(hash, _)| hash.clone()).collect()
+        self.templates.loaded.lock().ready()
     }
 
     /// Whether it is loaded here, or about to be.
     pub fn is_wanted(&self, hash: &ModuleHash) -> bool {
-        self.templates.cells.lock().contains_key(hash)
+        self.templates.loaded.lock().is_wanted(hash)
     }
 
     /// Lets go of all but `wanted`. Running programs keep their code.
     pub fn retain(&self, wanted: &[ModuleHash]) {
-        self.templates.cells.lock().retain(|hash, _| wanted.contains(hash));
+        self.templates.loaded.lock().retain(wanted);
         // A disk that hangs must not keep the executor from its orders.
         if self.templates.dir.is_some() {
             let (templates, wanted) = (self.templates.clone(), wanted.to_vec());
@@ -177,12 +165,45 @@ impl Modules {
 
     /// What workers for the module start from. It is loaded now if it has to be.
     pub async fn template(&self, hash: &ModuleHash) -> Result<Arc<dyn Template>, CodeError> {
-        let cell = self.templates.cell(hash);
+        self.templates.loaded.lock().handle_use(hash, Instant::now());
+        self.load(hash).await
+    }
+
+    /// Loads it ahead of need, unless it has been unloaded for want of memory.
+    pub async fn preload(&self, hash: &ModuleHash) -> Result<(), CodeError> {
+        let is_ready = self.templates.loaded.lock().is_ready(hash);
+        if !is_ready {
+            self.load(hash).await?;
+            self.unload_idle();
+        }
+        Ok(())
+    }
+
+    /// Leaves to the disk the modules that nothing runs, as far as they take too much memory.
+    pub fn unload_idle(&self) {
+        let capacity_bytes = self.auditor.scheduler.memory().capacity_bytes;
+        let unloaded = self.templates.loaded.lock().unload_idle(capacity_bytes, Instant::now());
+        for module in unloaded {
+            tracing::info!(%module, "unloading an idle module, to save memory");
+        }
+    }
+
+    /// Reports this disk's copy of the machine code and replaces it, if it is damaged. Returns its size.
+    pub async fn scrub(&self, hash: &ModuleHash) -> usize {
+        let artifact = match self.blocking(hash, Templates::read_from_disk).await {
+            Some(Err(CodeError::Unusable(_))) => self.find_artifact(hash).await.ok(),
+            read => read.and_then(Result::ok),
+        };
+        artifact.map_or(0, |it| it.bytes().len())
+    }
+
+    async fn load(&self, hash: &ModuleHash) -> Result<Arc<dyn Template>, CodeError> {
+        let cell = self.templates.loaded.lock().cell(hash);
         let was_loaded = cell.initialized();
         let load = async || {
             let loaded = match hash.base() {
                 Some(base) => {
-                    let base = Box::pin(self.template(&base)).await?;
+                    let base = Box::pin(self.load(&base)).await?;
                     base.overlaid(self.fetch_module(hash).await?).await
                 }
                 None => self.templates.launcher.load(self.find_artifact(hash).await?).await,

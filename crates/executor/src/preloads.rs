@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::long_sleep::ModuleUse;
 use driftwood_protocol::{ModuleHash, Page, Pages};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::holder::Spare;
@@ -17,12 +17,16 @@ use crate::restore::Restorer;
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// Each reading downloads a whole module, on every executor.
 const READ_AGAIN_AFTER: Duration = Duration::from_mins(5);
+const SCRUB_AFTER: Duration = Duration::from_secs(60);
+/// A module of 100 MB is read about once an hour, so a hundred of them cost 3 MB/s.
+const SCRUB_BYTES_PER_SECOND: u64 = 32 << 10;
 
 #[derive(Default)]
 pub struct Preloads {
     pages: Pages<(ModuleHash, ModuleUse)>,
     loaded: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
     store_only: Option<AbortOnDropHandle<()>>,
+    unloading: Option<AbortOnDropHandle<()>>,
 }
 
 impl Preloads {
@@ -49,7 +53,15 @@ impl Preloads {
         }
         self.store_only =
             (!store_only.is_empty()).then(|| spawn(leave_to_store(restorer.clone(), store_only)));
+        self.unloading.get_or_insert_with(|| spawn(unload_idle(restorer.clone())));
         true
+    }
+}
+
+async fn unload_idle(restorer: Arc<Restorer>) {
+    loop {
+        sleep(REVIEW_EVERY).await;
+        restorer.modules.unload_idle();
     }
 }
 
@@ -58,13 +70,19 @@ fn spawn(task: impl Future<Output = ()> + Send + 'static) -> AbortOnDropHandle<(
 }
 
 async fn keep_loaded(restorer: Arc<Restorer>, hash: ModuleHash) {
+    let mut scrub_at = Instant::now() + SCRUB_AFTER;
     loop {
-        if let Err(error) = restorer.modules.template(&hash).await {
+        if let Err(error) = restorer.modules.preload(&hash).await {
             tracing::error!(%error, "a module is not ready for failovers");
         }
         // Every executor keeps a copy, in case the store's goes bad.
         if !restorer.layers.cache.contains(&hash.key()) {
             _ = restorer.layers.auditor.warm(&Object::Module(hash.clone())).await;
+        }
+        if Instant::now() >= scrub_at {
+            let bytes = restorer.modules.scrub(&hash).await as u64;
+            scrub_at =
+                Instant::now() + SCRUB_AFTER + Duration::from_secs(bytes / SCRUB_BYTES_PER_SECOND);
         }
         sleep(REVIEW_EVERY).await;
     }

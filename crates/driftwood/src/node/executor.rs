@@ -150,7 +150,6 @@ impl Args {
                 network: security.network(),
                 launcher: Arc::new(Processes {
                     command: Arc::new(move || super::worker::command(&logging)),
-                    dir: dir.join("modules"),
                     runtime: platform.io_runtime(),
                     room_bytes: platform.memory().room_bytes(),
                 }),

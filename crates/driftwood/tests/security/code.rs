@@ -152,6 +152,32 @@ fn writing_to_an_executors_copy_after_it_was_checked_changes_no_code() -> Result
     Ok(())
 }
 
+/// Writing through a descriptor changes what the kernel maps, as a bad disk does.
+#[test]
+fn no_file_that_an_executor_has_open_can_change_the_code_that_it_runs() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        return driftwood_lab::skip("only root may list an executor's files");
+    }
+    let cluster = cluster().executors(1).up()?;
+    deploy(&cluster, "app", GENUINE)?;
+    assert_eq!(output_of_a_new_program(&cluster, "before")?, GENUINE);
+    let mut artifacts = 0;
+    for descriptor in fs::read_dir(format!("/proc/{}/fd", cluster.node(EXECUTOR)?.pid))? {
+        let path = descriptor?.path();
+        let contents = if path.is_file() { fs::read(&path).unwrap_or_default() } else { continue };
+        if let (true, Some(at)) =
+            (contents.starts_with(b"\x7fELF"), memmem::find(&contents, GENUINE.as_bytes()))
+        {
+            artifacts += 1;
+            let file = fs::File::options().write(true).open(&path);
+            _ = file.and_then(|it| it.write_all_at(FORGED.as_bytes(), at as u64));
+        }
+    }
+    assert!(artifacts > 0, "the executor has no machine code open");
+    assert_eq!(output_of_a_new_program(&cluster, "after")?, GENUINE);
+    Ok(())
+}
+
 #[test]
 fn replay_refuses_a_module_that_does_not_have_its_hash() -> Result<()> {
     let cluster = cluster().executors(1).up()?;

@@ -128,7 +128,7 @@ async fn an_executor_with_a_cache_says_so() {
 
 #[tokio::test]
 async fn a_zygote_that_is_stopped_as_it_starts_is_not_waited_for() {
-    let (engine, dir) = (Engine::new(), tempfile::tempdir().unwrap());
+    let engine = Engine::new();
     let wasm = wat::parse_str(include_str!("guest.wat")).unwrap();
     let code = engine.compile(&prepare(&wasm, &Files::default()).unwrap()).unwrap();
     let command = std::sync::Arc::new(|| {
@@ -137,7 +137,7 @@ async fn a_zygote_that_is_stopped_as_it_starts_is_not_waited_for() {
         command
     });
     let runtime = tokio::runtime::Handle::current();
-    let launcher = Processes { command, dir: dir.path().into(), room_bytes: 0, runtime };
+    let launcher = Processes { command, room_bytes: 0, runtime };
     let loaded = timeout(MINUTE, launcher.load(engine.verify(code.into()).unwrap())).await;
     let error = loaded.expect("it is still waited for").err().expect("it has not loaded");
     assert!(error.to_string().contains("its zygote was killed"), "{error}");
