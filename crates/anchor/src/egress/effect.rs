@@ -521,7 +521,7 @@ impl Attempt<'_> {
                 let offer = Setback::Offer { name: name.clone(), is_blank: *is_blank };
                 self.handle_setback(offer, protocol, STRAYS)
             }
-            Break::Cut if has_advanced => {
+            Break::Cut if events.has_news() => {
                 let is_whole = self.port.with(|stream| reply.handle_cut(stream));
                 (!is_whole && !asked_pause.is_zero()).then_some(Stage::BackingOff)
             }

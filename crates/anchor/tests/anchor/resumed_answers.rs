@@ -17,7 +17,8 @@ use crate::rig::{Rig, Server};
 pub const HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
 pub const NOT_FOUND: &str = "HTTP/1.1 404 Not Found\r\n\r\n";
 pub const NO_CONTENT: &str = "HTTP/1.1 204 No Content\r\n\r\n";
-pub const BODY: &str = r#"{"background":true,"include":["reasoning.encrypted_content","new"]}"#;
+pub const BODY: &str =
+    r#"{"id":1,"background":true,"include":["reasoning.encrypted_content","new"]}"#;
 pub const HOUR: Duration = Duration::from_secs(3600);
 
 /// Gives each connection the next of `streams`. `~` is a pause of 100 ms, `^` one of 20 s, and `$` one of two
@@ -245,15 +246,17 @@ async fn an_answer_is_whole_only_if_its_protocol_says_so_however_it_ends_and_wha
         let mut ends = vec![
             (start.clone(), "", Shows::Nothing),
             (sized(&start, 1), "", Shows::Nothing),
-            (with("data: [DONE]"), "data: [DONE]", Shows::Whole),
+            (with("data: [DONE]"), "data: [DONE]\n\n", Shows::Whole),
             (sized(&with("data: [DONE]\n\n"), 1), "data: [DONE]\n\n", Shows::Whole),
             (with("data: bye\n\n"), "data: bye\n\n", Shows::NoCursor),
             (with("id: 3\nda"), "", Shows::More),
             (sized(&with("id: 3\nda"), 1), "", Shows::More),
             (sized(&with("data: {\"a\":"), 0), "", Shows::More),
         ];
-        let tails = ["", "data: [DONE]", "data: {}", "id: 3\ndata: bye\n"];
-        ends.extend(tails.map(|tail| (sized(&with(tail), 0), tail, Shows::Whole)));
+        ends.push((sized(&start, 0), "", Shows::Whole));
+        ends.push((sized(&with("data: [DONE]"), 0), "data: [DONE]\n\n", Shows::Whole));
+        let tails = ["data: {}", "id: 3\ndata: bye\n"];
+        ends.extend(tails.map(|tail| (sized(&with(tail), 0), "", Shows::More)));
         for (first, tail, end) in ends {
             for (next, reaction) in reactions(&start, &rest) {
                 let expected = match (end, reaction) {
@@ -561,9 +564,28 @@ async fn the_byte_order_mark_with_which_a_rest_begins_is_left_out() {
 #[tokio::test(start_paused = true)]
 async fn a_server_may_leave_out_its_last_empty_line() {
     let (last, all) = ("data: bye\n", ids("1") + "data: bye\n");
-    assert_eq!(answer(LastEventId, &[&sized(&all, 0), &sized(last, 0)]).await, (all, true));
+    assert_eq!(answer(LastEventId, &[&sized(&all, 0), &sized(last, 0)]).await, (all + "\n", true));
     let all = openai("response.created", 0) + openai("response.completed", 1).trim_end();
-    assert_eq!(answer(OpenaiResponses, &[&all]).await, (all, true));
+    assert_eq!(answer(OpenaiResponses, &[&all]).await, (all + "\n\n", true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_an_event_rules_out_a_204_though_its_stream_brought_nothing_else() {
+    let streams = [&*ids("1 2"), "id: 3\ndata: wo", NO_CONTENT];
+    assert_eq!(answer(LastEventId, &streams).await, (ids("1 2"), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_of_opaque_ids_that_is_itself_cut_ends_in_an_error() {
+    let (replay, whole) = (ids("b c"), sized(&ids("b c d e"), 0));
+    let (_, is_whole) =
+        answer(LastEventId, &[&ids("a b c d"), &replay, &replay, &whole, &whole]).await;
+    assert!(!is_whole, "it has had `b` and `c` twice");
+
+    // The same server is believed if no event had been passed on twice.
+    let (rest, whole) = (ids("c d"), sized(&ids("b c d e"), 0));
+    let streams = [&*ids("a b"), &rest, &rest, &whole, &whole];
+    assert_eq!(answer(LastEventId, &streams).await, (ids("a b c d e"), true));
 }
 
 #[tokio::test(start_paused = true)]

@@ -117,8 +117,8 @@ async fn a_call_that_ends_with_its_connection_needs_its_response_though_no_event
     let log = "data: log\n\n";
     assert_eq!(call(&[log]).await, (log.into(), false));
     for end in ["", "\n", "\n\n"] {
-        let all = format!("{log}data: {{\"result\":1}}{end}");
-        assert_eq!(call(&[&all]).await, (all, true));
+        let all = format!("{log}data: {{\"result\":1}}");
+        assert_eq!(call(&[&(all.clone() + end)]).await, (all + "\n\n", true));
     }
 }
 
@@ -208,8 +208,10 @@ async fn a_call_breaks_if_its_server_opens_the_sessions_own_stream_in_place_of_i
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn a_call_does_not_end_with_the_response_to_another() {
     let for_another = RESPONSE.replace("\"id\":1", "\"id\":2");
-    assert!(!call(&[&ids("1 2"), &for_another]).await.1, "a known issue");
+    assert!(!call(&[&ids("1 2"), &for_another]).await.1);
+    assert!(!call(&[&ids("1 2"), &long("result").replace("\"id\":1", "\"id\":2")]).await.1);
+    let respelt = RESPONSE.replace("\"id\":1", "\"id\":1.0");
+    assert_eq!(call(&[&ids("1 2"), &respelt]).await, (ids("1 2") + &respelt, true));
 }

@@ -44,16 +44,46 @@ const RESERVED: &percent_encoding::AsciiSet =
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Includes {
     include: Vec<String>,
+    /// For the same reason, a call of MCP has its [id](Cursor::call) here.
+    pub call: Option<u32>,
+}
+
+#[derive(Deserialize)]
+struct OpenAiRequest {
+    include: Vec<String>,
+}
+
+/// A request or a response of JSON-RPC.
+#[derive(Deserialize)]
+struct Call {
+    id: serde_json::Value,
+}
+
+/// The digest of a message's id. A server may spell a number otherwise than its client did.
+fn call_of(message: &[u8]) -> Option<u32> {
+    let Call { id } = serde_json::from_slice(message).ok()?;
+    let text = id.as_f64().map(|it| it.to_string()).or_else(|| id.as_str().map(String::from))?;
+    Some(crc32fast::hash(text.as_bytes()))
 }
 
 impl Includes {
     /// `request` is a head and its body.
     pub fn of(dialect: Resume, request: &[u8]) -> Self {
-        let read = || {
-            memchr::memmem::find(request, b"\"include\"")?;
-            serde_json::from_slice(&request[Request::parse(request).ok()??.1..]).ok()
+        let read = || match dialect {
+            Resume::OpenaiResponses => {
+                memchr::memmem::find(request, b"\"include\"")?;
+                let body = &request[Request::parse(request).ok()??.1..];
+                let OpenAiRequest { include } = serde_json::from_slice(body).ok()?;
+                Some(Self { include, call: None })
+            }
+            Resume::LastEventId => {
+                let (head, head_bytes) = Request::parse(request).ok()??;
+                let is_call = protocol_of(dialect, &head) == Protocol::McpCall;
+                is_call.then(|| Self { call: call_of(&request[head_bytes..]), ..Self::default() })
+            }
+            Resume::GeminiInteractions => None,
         };
-        (dialect == Resume::OpenaiResponses).then(read).flatten().unwrap_or_default()
+        read().unwrap_or_default()
     }
 
     /// Returns nothing if they do not fit, and the answer then cannot be taken up.
@@ -97,6 +127,8 @@ pub struct Part {
     pub answer: Option<String>,
     pub is_first: bool,
     pub is_last: bool,
+    /// The [call](Cursor::call) that it is the response to.
+    pub call: Option<u32>,
 }
 
 /// How an event at the start of a new stream relates to the last of the one before.
@@ -244,7 +276,7 @@ pub fn meaning(dialect: Resume, protocol: Protocol, event: &[u8]) -> Meaning {
     let meaning = match (dialect, sse::data(event)) {
         (Resume::LastEventId, data) => match (sse::values(event, "id").last(), data) {
             (None, None) => Some(Meaning::SignOfLife),
-            (id, data) => Some(of_plain(id, data.is_some_and(|it| is_last_word(protocol, &it)))),
+            (id, data) => Some(of_plain(id, data.filter(|it| is_last_word(protocol, it)))),
         },
         (_, None) => Some(Meaning::SignOfLife),
         (_, Some(data)) if *data == *b"[DONE]" => Some(Meaning::Trailer),
@@ -289,6 +321,7 @@ impl<'de> Visitor<'de> for FirstFields<'_> {
                 "type" | "event_type" => {
                     _ = self.0.insert(name, fields.next_value::<String>()?.into())
                 }
+                "id" => _ = self.0.insert(name, fields.next_value()?),
                 "sequence_number" => _ = self.0.insert(name, fields.next_value::<u64>()?.into()),
                 "result" | "error" => {
                     self.0.insert(name, serde_json::Value::Null);
@@ -302,10 +335,11 @@ impl<'de> Visitor<'de> for FirstFields<'_> {
 }
 
 /// Such an answer has no id of its own, and is known by that of its first event.
-fn of_plain(id: Option<&[u8]>, is_last: bool) -> Meaning {
+fn of_plain(id: Option<&[u8]>, last_word: Option<Cow<'_, [u8]>>) -> Meaning {
     let id = id.and_then(|id| str::from_utf8(id).ok());
     let name = id.filter(|id| !id.is_empty() && !id.contains(char::is_control)).map(String::from);
-    Meaning::Part(Part { answer: name.clone(), name, is_first: false, is_last })
+    let (is_last, call) = (last_word.is_some(), last_word.and_then(|it| call_of(&it)));
+    Meaning::Part(Part { answer: name.clone(), name, is_first: false, is_last, call })
 }
 
 fn of_openai(data: &[u8]) -> Option<Meaning> {
@@ -316,7 +350,7 @@ fn of_openai(data: &[u8]) -> Option<Meaning> {
     let kind = kind.strip_prefix("response.").unwrap_or(&kind);
     let is_last = matches!(kind, "completed" | "failed" | "incomplete" | "cancelled" | "error");
     let (name, answer) = (sequence_number.map(|it| it.to_string()), response.and_then(|it| it.id));
-    Some(Meaning::Part(Part { name, answer, is_first: kind == "created", is_last }))
+    Some(Meaning::Part(Part { name, answer, is_first: kind == "created", is_last, call: None }))
 }
 
 fn of_gemini(data: &[u8]) -> Option<Meaning> {
@@ -328,7 +362,7 @@ fn of_gemini(data: &[u8]) -> Option<Meaning> {
         event_type.starts_with("interaction.complete") || event_type == "error" && says_why;
     let is_first = matches!(&*event_type, "interaction.created" | "interaction.start");
     let (name, answer) = (event_id.filter(|id| !id.is_empty()), interaction.and_then(|it| it.id));
-    Some(Meaning::Part(Part { name, answer, is_first, is_last }))
+    Some(Meaning::Part(Part { name, answer, is_first, is_last, call: None }))
 }
 
 pub fn succession(dialect: Resume, id: &str, cursor: &Cursor, part: &Part) -> Succession {

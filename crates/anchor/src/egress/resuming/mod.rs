@@ -150,8 +150,8 @@ impl Events {
             head: Some(head),
             ready: Vec::new(),
             id: None,
+            cursor: Cursor { call: includes.call, ..Cursor::default() },
             includes: Some(includes),
-            cursor: Cursor::default(),
             // Only Gemini can be asked for an answer from its start.
             is_past_cursor: dialect != Resume::GeminiInteractions,
             retry: Duration::ZERO,
@@ -194,6 +194,17 @@ impl Events {
 
     pub fn has_advanced(&self) -> bool {
         self.has_advanced
+    }
+
+    /// Whether a cut here would change where the answer stands, which the program must then remember.
+    pub fn has_news(&self) -> bool {
+        let stage = self.cursor.stage;
+        let is_news = self.is_torn() && stage.after(Sign::Tear, self.protocol) != stage;
+        self.has_advanced || self.seam.is_some() && is_news
+    }
+
+    fn is_torn(&self) -> bool {
+        self.splitter.unfinished().is_some_and(sse::has_fields)
     }
 
     /// The id of the event with which this stream began, if that was [left out](Seam::left_out).
@@ -258,13 +269,13 @@ impl Events {
         taken
     }
 
-    /// The stream has been [cut](Break::Cut) after it had advanced. Appends what is left for the program: the
+    /// The stream has been [cut](Break::Cut) with [news](Self::has_news). Appends what is left for the program: the
     /// answer's end if it is whole, and otherwise where it would go on.
     pub fn handle_cut(&mut self, out: &mut Vec<u8>) {
         if self.settle_doubt().is_err() {
             return;
         }
-        if self.splitter.unfinished().is_some_and(sse::has_fields) {
+        if self.is_torn() {
             self.handle_sign(Sign::Tear);
         }
         self.is_over = self.position().is_some_and(|it| it.stage == Stage::Done);
@@ -303,7 +314,7 @@ impl Events {
         if !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX {
             let is_short = splitter.unfinished().is_some_and(|it| it.len() < START_BYTES_MIN);
             if !is_short || self.head.is_some() && !self.has_advanced {
-                splitter.unfinished().into_iter().for_each(|start| self.handle_start(start));
+                splitter.unfinished().into_iter().try_for_each(|start| self.handle_start(start))?;
                 self.handle_event(Meaning::Part(Part::default()), splitter.take_unfinished())?;
             }
             self.settle_doubt()?;
@@ -312,30 +323,37 @@ impl Events {
     }
 
     /// An event is about to be passed on before it is whole.
-    fn handle_start(&mut self, start: &[u8]) {
+    fn handle_start(&mut self, start: &[u8]) -> Result<(), Break> {
         let meaning = dialect::meaning_of_start(self.dialect, self.protocol, start);
+        if let Meaning::Part(part) = &meaning {
+            self.check_call(part)?;
+        }
         let is_last = matches!(meaning, Meaning::Part(Part { is_last: true, .. }));
         self.long_event = (!start.is_empty()).then_some(is_last);
         self.is_past_cursor = true;
         if let Meaning::Part(part) = meaning {
             self.is_at_seam &= !matches!(self.succession(&part), Succession::Follows);
         }
+        Ok(())
+    }
+
+    /// A stream that was asked for the rest of one call, and has the response to another, is not that rest.
+    fn check_call(&mut self, part: &Part) -> Result<(), Break> {
+        let calls = part.call.zip(self.cursor.call).filter(|_| self.seam.is_some());
+        if calls.is_some_and(|(answered, asked)| answered != asked) { self.stray() } else { Ok(()) }
+    }
+
+    /// Whatever is withheld is of another answer too.
+    fn stray<T>(&mut self) -> Result<T, Break> {
+        self.has_advanced &= self.doubt().is_none();
+        Err(Break::Splice)
     }
 
     /// A provider, or a proxy before it, may end a body cleanly in the middle of an answer.
     fn handle_end(&mut self, end: End, splitter: &mut Splitter) -> Result<(), Break> {
         let tail = splitter.unfinished().ok_or(Break::Cut)?;
         if sse::has_fields(tail) {
-            // Some servers leave out the last empty line.
-            let meaning = dialect::meaning(self.dialect, self.protocol, tail);
-            let is_last =
-                matches!(meaning, Meaning::Trailer | Meaning::Part(Part { is_last: true, .. }));
-            let is_framed = end == End::Framed && self.protocol == Protocol::Plain;
-            let has_no_ids = self.cursor.event.is_empty() && sse::values(tail, "id").count() == 0;
-            if !(is_last || is_framed && (has_no_ids || sse::is_complete(tail))) {
-                return Err(Break::Cut);
-            }
-            self.handle_event(meaning, splitter.take_unfinished())?;
+            self.take_unfinished_end(end, splitter)?;
         }
         // A body that has not shown itself to be the rest of this answer cannot end it.
         if !self.is_at_seam {
@@ -346,6 +364,34 @@ impl Events {
         }
         self.ready.extend_from_slice(splitter.take_unfinished());
         self.finish()
+    }
+
+    /// Some servers leave out their last empty line, and a client discards an event that lacks one. So an
+    /// event that is taken for whole is given its line.
+    fn take_unfinished_end(&mut self, end: End, splitter: &mut Splitter) -> Result<(), Break> {
+        let tail = splitter.unfinished().ok_or(Break::Cut)?;
+        let meaning = dialect::meaning(self.dialect, self.protocol, tail);
+        let is_last =
+            matches!(meaning, Meaning::Trailer | Meaning::Part(Part { is_last: true, .. }));
+        let is_framed = end == End::Framed && self.protocol == Protocol::Plain;
+        let has_no_ids = self.cursor.event.is_empty() && sse::values(tail, "id").count() == 0;
+        let was_asked_again = self.seam.as_ref().is_some_and(|it| it.cursor.stage == Stage::Torn);
+        if is_last {
+            self.handle_event(meaning, &sse::with_empty_line(splitter.take_unfinished()))
+        } else if is_framed && was_asked_again && sse::is_complete(tail) {
+            self.handle_event(meaning, &sse::with_empty_line(splitter.take_unfinished()))?;
+            // That is the event which the server owed, though it may have no id to show it by.
+            if self.has_advanced {
+                self.is_at_seam = false;
+                self.handle_sign(Sign::Event);
+            }
+            Ok(())
+        } else if is_framed && has_no_ids {
+            // It cannot be asked for again, and may be no stream of events at all.
+            self.handle_event(meaning, splitter.take_unfinished())
+        } else {
+            Err(Break::Cut)
+        }
     }
 
     fn finish(&mut self) -> Result<(), Break> {
@@ -367,8 +413,9 @@ impl Events {
         match &mut self.seam {
             Some(Seam { doubt: Some(Doubt::Earlier), .. }) => return Err(Break::Splice),
             // Another request would bring them again.
-            Some(Seam { doubt: doubt @ Some(_), expected, .. }) => {
-                (*doubt, *expected) = (None, None)
+            Some(Seam { doubt: doubt @ Some(_), expected, cursor, .. }) => {
+                (*doubt, *expected) = (None, None);
+                self.cursor.doubt(&cursor.event);
             }
             _ => {}
         }
@@ -413,6 +460,7 @@ impl Events {
     /// Whether the program has yet to be given this event. It fails if that cannot be known.
     fn is_new(&mut self, part: &Part, bytes: &[u8]) -> Result<bool, Break> {
         let (name, was_at_seam) = (part.name.as_deref(), self.is_at_seam);
+        self.check_call(part)?;
         if let Some(seam) = &mut self.seam {
             // A session's own stream carries no response.
             seam.expected.take_if(|_| self.protocol == Protocol::McpCall && part.is_last);
@@ -431,15 +479,21 @@ impl Events {
                 return Ok(false);
             }
         }
+        let asked_at = self.seam.as_ref().map(|it| &it.cursor);
+        let is_doubted =
+            name.zip(asked_at).is_some_and(|(id, it)| id != it.event && it.has_doubted(id));
         match self.succession(part) {
+            // This stream is a replay. If it has passed its own cursor, so was an earlier one.
+            Succession::Follows if is_doubted => {
+                let seam = self.seam.as_mut().filter(|it| it.doubt.is_some() || was_at_seam);
+                seam.ok_or(Break::Splice)?.doubt = Some(Doubt::Earlier);
+                self.is_at_seam = false;
+                return Ok(true);
+            }
             Succession::Follows => {}
             Succession::Unknown => return self.admit(None, bytes),
             Succession::Repeats => return Ok(false),
-            // Whatever is withheld is of another answer too.
-            Succession::Strays => {
-                self.has_advanced &= self.doubt().is_none();
-                return Err(Break::Splice);
-            }
+            Succession::Strays => return self.stray(),
         }
         self.is_at_seam = was_at_seam && !self.admit(name, bytes)?;
         Ok(!self.is_at_seam)

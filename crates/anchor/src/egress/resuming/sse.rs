@@ -102,6 +102,18 @@ pub fn is_complete(event: &[u8]) -> bool {
     })
 }
 
+/// An unfinished event, ended in the way that its own lines end.
+pub fn with_empty_line(event: &[u8]) -> Vec<u8> {
+    let missing: &[u8] = match event {
+        [.., b'\n', b'\r'] => b"\n",
+        [.., b'\r'] => b"\n\r\n",
+        [.., b'\r', b'\n'] => b"\r\n",
+        [.., b'\n'] => b"\n",
+        _ => b"\n\n",
+    };
+    [event, missing].concat()
+}
+
 /// How long the server wants its client to wait before connecting again.
 pub fn retry(event: &[u8]) -> Option<Duration> {
     let ms = str::from_utf8(values(event, "retry").last()?).ok()?.parse().ok()?;

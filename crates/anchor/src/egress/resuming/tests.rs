@@ -21,7 +21,7 @@ impl Seen {
         let mut pieces = Vec::new();
         events.push(bytes);
         let polled = events.poll(has_ended.then_some(End::Framed), true, &mut pieces);
-        if polled == Err(Break::Cut) && events.has_advanced() {
+        if polled == Err(Break::Cut) && events.has_news() {
             events.handle_cut(&mut pieces);
         }
         let mut rest = &pieces[..];
@@ -116,6 +116,49 @@ proptest! {
             seen.feed(&mut events, &[], cut.is_none()).unwrap();
         }
         prop_assert_eq!((seen.text(), seen.is_whole), (all.concat(), true));
+    }
+}
+
+/// The data of the events that a client dispatches, which are those that end with their empty line.
+fn dispatched(text: &str) -> Vec<Vec<u8>> {
+    let mut splitter = Splitter::default();
+    splitter.push(text.as_bytes());
+    let events =
+        std::iter::from_fn(|| splitter.poll_event().map(|it| sse::data(it).map(Vec::from)));
+    events.flatten().collect()
+}
+
+#[test]
+fn a_client_gets_every_event_or_an_error_wherever_a_proxy_ends_an_answer_and_then_its_rest() {
+    let dialects = [OpenaiResponses, GeminiInteractions, LastEventId];
+    for (dialect, line_end) in dialects.into_iter().flat_map(|it| [(it, "\n"), (it, "\r\n")]) {
+        let plain = |n| format!("id: {n}\ndata: {}\n\n", if n == 2 { "[DONE]" } else { "{}" });
+        let event = |n| if dialect == LastEventId { plain(n) } else { event(dialect, n, n == 2) };
+        let all = [0, 1, 2].map(|n| event(n).replace('\n', line_end));
+        let (whole, mut wholes) = (all.concat(), 0);
+        let places = || 1..=whole.len();
+        for cuts in places().flat_map(|first| places().map(move |then| [first, then, usize::MAX])) {
+            let (mut seen, mut events) = (Seen::default(), Some(begin(dialect)));
+            for cut in cuts {
+                let Some(mut stream) = events else { break };
+                let next = stream.cursor.event.parse::<usize>().map_or(0, |it| it + 1);
+                let rest = all[next..].concat();
+                let sent = &rest[..cut.min(rest.len())];
+                // Framing is all that says that plain events are over, so there the cut is inside one.
+                let is_between = all.iter().any(|it| sent.ends_with(it));
+                let was_torn = stream.cursor.stage == Stage::Torn;
+                let can_pass_for_end = dialect == LastEventId
+                    && sent.len() < rest.len()
+                    && (is_between || was_torn || next == 0 && !sent.contains("id"));
+                _ = seen.feed(&mut stream, sent.as_bytes(), !can_pass_for_end);
+                events = if seen.is_whole { None } else { seen.resume(dialect) };
+            }
+            if seen.is_whole {
+                wholes += 1;
+                assert_eq!(dispatched(&seen.text()), dispatched(&whole), "{dialect:?}, {cuts:?}");
+            }
+        }
+        assert!(wholes > whole.len() * whole.len() / 2, "{dialect:?} was seldom taken up");
     }
 }
 
