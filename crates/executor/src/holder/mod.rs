@@ -89,8 +89,8 @@ struct Shared {
     has_unneeded_files: Notify,
     /// Each is held until its write has ended, so a disk that hangs keeps only so many in memory.
     writes: Arc<Semaphore>,
-    /// Each base that would give its program a first whole standby has a clone, while it waits and while it is sent.
-    first_bases: Arc<()>,
+    /// For each lane. A feed has a clone while it is its program's first to be sent bulk there.
+    first_feeds: [Arc<()>; 2],
     /// Whether owners can call this executor.
     listens: bool,
 }
@@ -164,7 +164,7 @@ impl Holders {
             has_jobs,
             has_unneeded_files,
             writes,
-            first_bases: Arc::default(),
+            first_feeds: Default::default(),
             listens,
         };
         Self { layers, shared: Arc::new(shared) }

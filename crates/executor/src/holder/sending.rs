@@ -8,6 +8,7 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep_until};
 
 use super::feed::Feed;
+use super::held::Lane;
 use super::part::{Part, merged_label};
 use super::peer::Answer;
 use super::throttle::Need;
@@ -28,9 +29,10 @@ pub struct Seat<'a> {
 }
 
 impl Feed {
-    pub(super) async fn take_seat(&self, work: Work) -> Seat<'_> {
+    pub(super) async fn take_seat(&self, lane: Lane) -> Seat<'_> {
+        let work = if lane == Lane::Base { Work::Base } else { Work::Seed };
         self.holders.until_unhushed().await;
-        let _turn = self.gauge.peer.seeding[usize::from(work == Work::Base)].lock().await;
+        let _turn = self.gauge.peer.seeding[lane as usize].lock().await;
         Seat { ticket: self.holders.layers.scheduler.admit(work).await, _turn }
     }
 

@@ -90,6 +90,19 @@ async fn every_program_gets_one_whole_standby_before_those_that_have_one_get_ano
 }
 
 #[tokio::test(start_paused = true)]
+async fn heaps_that_are_not_stored_yet_each_reach_one_standby_before_they_reach_a_second() {
+    let [a, b, c] = Cluster::new().nodes().await;
+    let mut owners = Vec::from_iter((1..=10).map(|it| Owner::new(&a, ProgramId(it))));
+    for (index, owner) in owners.iter_mut().enumerate() {
+        owner.capture(2 * MIB);
+        owner.feed(&a, &if index % 2 == 0 { [&b, &c] } else { [&c, &b] });
+    }
+    until(|| owners.iter().all(|it| b.has(it) || c.has(it))).await;
+    assert!(owners.iter().filter(|it| b.has(it) && c.has(it)).count() <= 2);
+    until(|| owners.iter().all(|it| b.has(it) && c.has(it))).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_base_is_finished_although_checkpoints_replace_it_and_connections_break_meanwhile() {
     let cluster = Cluster::new();
     let [a, b] = cluster.nodes().await;
