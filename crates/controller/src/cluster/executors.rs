@@ -205,6 +205,7 @@ impl Cluster {
         if let Some(executor) = self.fleet.executor_mut(boot) {
             executor.departure = Departure::Leaving;
         }
+        self.fleet.recall_departures(|it| it.boot == boot);
         self.record_event(self.name_of(boot), "is shutting down");
     }
 

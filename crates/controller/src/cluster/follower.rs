@@ -321,6 +321,7 @@ impl Cluster {
                 self.evict(boot, Cause::Inherited);
             }
         }
+        self.fleet.recall_departures(|it| live.contains_key(&it.boot));
     }
 
     /// An operator may have had the node forgotten.

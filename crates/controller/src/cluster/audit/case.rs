@@ -282,9 +282,8 @@ impl Case {
         let repaired = good.count();
         let is_bad =
             |it: &(Object, Condition)| it.1 == Condition::Damaged && !facts.is_replaced(&it.0);
-        let can_go_on = facts
-            .program(&findings.subject)
-            .is_some_and(|it| it.awaits_holder_of(&findings.drafts));
+        let can_go_on =
+            facts.program(&findings.subject).is_some_and(|it| it.can_go_on_from(&findings.drafts));
         if findings.ticket > self.doubted_up_to
             && findings.conditions.iter().any(is_bad)
             && !can_go_on

@@ -188,6 +188,22 @@ impl Fleet {
         }
     }
 
+    /// Finds in their records the programs that left these executors before this leader knew them to be retiring.
+    pub fn recall_departures(&mut self, is_new: impl Fn(&Executor) -> bool) {
+        let retiring = self.executors.values_mut().filter(|it| it.is_retiring() && is_new(it));
+        let mut by_name = BTreeMap::from_iter(retiring.map(|it| (it.name.clone(), it)));
+        if by_name.is_empty() {
+            return;
+        }
+        for (id, program) in &self.programs {
+            let past = &program.record.past;
+            let evacuations = past.iter().filter(|it| it.ending == Ending::Evacuated);
+            for left in evacuations.chain(past.last()) {
+                by_name.get_mut(&left.executor).map(|it| it.departed.insert(*id));
+            }
+        }
+    }
+
     /// Forgets those of the programs that have left an executor which have ended, or are live again and not the only
     /// whole copy outside the store.
     pub fn forget_settled_departures(&mut self, boot: Boot) {

@@ -209,8 +209,14 @@ impl Program {
 
     /// Whether it awaits a repair that it could do without, on an executor that can restore these `drafts`.
     pub fn awaits_holder_of(&self, drafts: &[Moment]) -> bool {
+        self.awaits_repair() && self.can_go_on_from(drafts)
+    }
+
+    /// Whether it has no owner, and could run or be retried on an executor that can restore these `drafts`.
+    pub fn can_go_on_from(&self, drafts: &[Moment]) -> bool {
         let leads_on = |it: &Lineage| drafts.iter().any(|draft| it.passes_through(*draft));
-        self.awaits_repair() && self.record.history.lineages().any(leads_on)
+        let may_be_retried = self.record.outcome.is_some() && self.needs_module();
+        (self.awaits_repair() || may_be_retried) && self.record.history.lineages().any(leads_on)
     }
 
     /// Whether an operator has retried it, and it has written nothing since.

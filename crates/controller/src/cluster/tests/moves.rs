@@ -333,6 +333,23 @@ fn a_drain_returns_only_once_each_program_that_has_left_has_a_whole_standby() {
 }
 
 #[test]
+fn a_new_leader_too_waits_for_the_standbys_of_the_programs_that_have_left() {
+    let mut world = with_no_whole_standby();
+    let id = world.incarnation("p0").program;
+    world.command(drain("e0")).unwrap_err();
+    world.elect();
+    for _ in 0..3 {
+        assert_eq!(world.command(drain("e0")).unwrap_err().kind, RefusalKind::Pending);
+        world.pass(secs(1));
+    }
+
+    let standby = world.inspect("p0").standbys.remove(0);
+    world.node(&standby).supplies.clear();
+    world.report(&standby, world.nodes[&standby].holding(id));
+    world.command(drain("e0")).unwrap();
+}
+
+#[test]
 fn the_source_of_a_move_lends_its_chain_if_no_standby_can() {
     let lenders = |mut world: World| {
         let to = world.inspect("p0").standbys.remove(0);
