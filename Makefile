@@ -140,7 +140,7 @@ model:
 	$(nextest) --run-ignored only --filterset 'package(driftwood-anchor)'
 
 # This build takes over clusters of each earlier release's own binary. The first run builds those.
-RELEASES = a806958 74d2ac04 b7b7bdf6
+RELEASES = a806958 74d2ac04 b7b7bdf6 0144717e
 releases: deps nextest $(RELEASES:%=.deps/released/%/driftwood)
 	$(nextest) --test releases --run-ignored only
 

@@ -41,6 +41,12 @@ fn what_level_3_stored_opens_whole() -> Result<()> {
     open_clusters_of(3)
 }
 
+#[test]
+#[ignore = "`make releases` runs it"]
+fn what_level_4_stored_opens_whole() -> Result<()> {
+    open_clusters_of(4)
+}
+
 fn open_clusters_of(level: usize) -> Result<()> {
     let dir = tempfile::tempdir()?;
     for language in LANGUAGES {
@@ -92,7 +98,7 @@ fn open_clusters_of(level: usize) -> Result<()> {
     Ok(())
 }
 
-fn build(level: usize, language: &str, dir: &Path) -> Result<()> {
+pub fn build(level: usize, language: &str, dir: &Path) -> Result<()> {
     fs::create_dir(dir)?;
     let source = guest::repository().join("crates/driftwood/tests/releases/notes").join(language);
     for file in fs::read_dir(source)? {
@@ -101,6 +107,10 @@ fn build(level: usize, language: &str, dir: &Path) -> Result<()> {
     }
     fs::write(dir.join("driftwood.toml"), format!("name = '{language}'\nmodule = 'notes.wasm'"))?;
     let mut build = Client::remote(binary_of(level), "").command();
+    // An earlier SDK needs versions of its tools that `make packages` has not fetched.
+    for offline in ["PIP_NO_INDEX", "PIP_FIND_LINKS", "npm_config_offline", "npm_config_cache"] {
+        build.env_remove(offline);
+    }
     let built = build.arg("build").arg(dir).output()?;
     ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
     Ok(())
@@ -178,7 +188,7 @@ fn await_state(client: &Client, name: &str, state: &str) -> Result<()> {
 }
 
 /// What the program's answer to `GET /WORD` has between angle brackets.
-fn tell(client: &Client, name: &str, word: &str) -> Result<String> {
+pub fn tell(client: &Client, name: &str, word: &str) -> Result<String> {
     let url = client.program(name)?.urls.into_values().next().context("it has no URL")?;
     let url: tungstenite::http::Uri = url.parse()?;
     let (host, path) = (url.authority().context("no host")?, url.path().trim_end_matches('/'));

@@ -2,6 +2,7 @@
 
 mod killed;
 mod loaded;
+mod past;
 
 use std::path::PathBuf;
 
@@ -12,7 +13,7 @@ use serde_json::Value;
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 
 /// The commit that wrote each format level, from level 1 on.
-const RELEASES: [&str; 3] = ["a806958", "74d2ac04", "b7b7bdf6"];
+const RELEASES: [&str; 4] = ["a806958", "74d2ac04", "b7b7bdf6", "0144717e"];
 
 fn binary_of(level: usize) -> PathBuf {
     guest::repository().join(".deps/released").join(RELEASES[level - 1]).join("driftwood")

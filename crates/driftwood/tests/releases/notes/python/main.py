@@ -19,6 +19,11 @@ async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> 
     if word == "fail":
         print("failing after", "".join(words), flush=True)
         os._exit(3)
+    elif word == "wait":
+        print("waiting", flush=True)
+        await asyncio.wait([asyncio.create_task(reader.read())])
+        writer.close()
+        return
     elif word == "tick":
         tasks.append(asyncio.create_task(tick()))
     else:
