@@ -22,3 +22,5 @@ If it changes, each module is refused once and compiled again. The command line 
 then stay in memory. We write the checked bytes to a file with no name (`O_TMPFILE`) and map that. The kernel can still drop unused
 pages, and the file can be reached only through `/proc`, by somebody who could attach a debugger anyway. It costs a second copy on
 disk. It does not defend against a device that returns other bytes than it was given.
+
+A device did return other bytes, so [modules now run from a sealed `memfd`](bugs/a-flipped-bit-changed-a-running-program.md) after all.

@@ -20,3 +20,4 @@ An executor that finds damage also says which drafts it could restore, and a wai
 The simulation builds the case as `LastCopy(LateSave)`, and `without_either_safeguard_a_holder_deletes_a_file_that_a_saved_checkpoint_needs` shows that it fails without the fix.
 
 **What is left.** `retry` of a *failed* program is still refused when its checkpoints are lost, even if a former holder has a later chain.
+That was [fixed later](a-retry-was-refused-beside-a-later-chain.md).

@@ -30,3 +30,7 @@ An independent reader compared them with their earlier forms.
 
 - `drafts_pass_other_programs_heaps` is as strict about drafts as the test that it replaced. But that one also held a program with no other standby to going first, and that half was dropped with the mechanism. It was a real loss, as [a full rack](../losing-a-full-rack-again.md) then showed. A test in `holder/tests/seeding.rs` holds it again for bases. For heaps that are not stored yet, it is still missing.
 - `a_long_sleeper_has_no_holder_pins_no_log_and_outlives_every_node` only gained spare room on its executors. It needs that now that `status` is not green while the store may have a sleeper's only copy. Every assertion is unchanged.
+
+## Since then
+
+[A new leader's drain waits too](a-drain-returned-early-under-a-new-leader.md), and [first heaps are in order again](first-heaps-waited-behind-second-ones.md).
