@@ -120,7 +120,7 @@ lint-scripts: .deps/lint/.complete
 	$(pip_install) --target $(@D)/python --requirement deps/lint/requirements.txt
 	touch $@
 
-# The tests of open bugs pass either way, and say which it was. Here each must show its bug.
+# The tests of open bugs that depend on a race pass either way, and say which it was. Here each must show its bug.
 expected-failures:
 	$(nextest) --profile expected-failures
 	! grep -E 'EXPECTED FAILURE.*may have been fixed' target/nextest/expected-failures/junit.xml

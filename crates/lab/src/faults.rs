@@ -133,7 +133,8 @@ impl<'a> Nemesis<'a> {
         // These need a controller, which another fault may have taken away.
         let is_command = fault.action.is_on_programs()
             || matches!(fault.action, Action::Drain | Action::Replace);
-        let mut is_fatal = outcome.is_err() && !(is_command && fault.is_random);
+        let may_be_hindered = fault.is_random && meter.lock().has_other_fault(index, injected_at);
+        let mut is_fatal = outcome.is_err() && !(is_command && may_be_hindered);
         if let Some(for_s) = fault.for_s {
             wait::sleep_until(injected_at + Duration::from_secs_f64(for_s))?;
             let undone = wait::for_all(&targets, usize::MAX, |target| self.undo(fault, target));
@@ -151,7 +152,9 @@ impl<'a> Nemesis<'a> {
         let (outcome, is_fatal) = match self.changes.fork(self.client, self.load) {
             Ok(Ok(())) => (Ok(()), false),
             Ok(broken) => (broken, true),
-            Err(hindered) => (Err(hindered), !fault.is_random),
+            Err(hindered) => {
+                (Err(hindered), !(fault.is_random && meter.lock().has_other_fault(index, at)))
+            }
         };
         meter.lock().handle_fault_over(index, Instant::now());
         let (action, took) = (fault.action, at.elapsed());

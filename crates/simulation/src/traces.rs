@@ -68,8 +68,10 @@ pub async fn judge(operator: &Operator) {
     }
     let began = now();
     for (name, user) in operator.programs().into_iter().filter(|_| keeping == Keeping::Briefly) {
-        let is_due =
-            |key: &String| !operator.cluster.hand_over_segments(user.program).contains(key);
+        let is_due = |key: &String| {
+            let has_way_back = operator.cluster.history().subject(user.program).was_upgraded;
+            !(has_way_back && operator.cluster.hand_over_segments(user.program).contains(key))
+        };
         while let Some(key) = segments(operator, user.program).into_iter().find(is_due) {
             if now() > began + EXPIRED_WITHIN {
                 violate(format!("leak: `{key}` of {name} outlives its `keep`"));

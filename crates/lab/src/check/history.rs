@@ -18,6 +18,8 @@ use crate::wire::{Done, Hello, Question, Reply, ReplyBody};
 const WIND_DOWN: Duration = Duration::from_secs(5);
 /// In the 503 of an anchor that has started while no controller was up.
 const UNREGISTERED: &str = "has not reached a controller";
+/// What one says that is being drained or replaced.
+const RESTARTING: &str = "this anchor is restarting";
 /// In the 503 for a request that has waited too long for an overloaded executor.
 const NO_ROOM: &str = "no room for another turn";
 /// In an error's text, this invites the guest to send the request again as a new effect.
@@ -286,7 +288,8 @@ impl History {
             return Ok(None);
         }
         let death = self.expected_deaths.iter().find(|(name, _)| name == anchor);
-        let is_excused = self.rules.anchors_may_die
+        let is_between_lives = text.contains(RESTARTING) || text.contains(UNREGISTERED);
+        let is_excused = self.rules.anchors_may_die && is_between_lives
             || death.is_some_and(|(_, by)| now <= *by + WIND_DOWN || text.contains(UNREGISTERED));
         require!(status == 503 && is_excused, Reset, "{anchor} refused a user: {status} {text}");
         Ok(None)

@@ -121,6 +121,12 @@ impl Meter {
         self.faults[fault].victims = victims;
     }
 
+    /// Whether any other fault has been in force since `since`.
+    pub fn has_other_fault(&self, fault: usize, since: Instant) -> bool {
+        let mut others = self.faults.iter().enumerate().filter(|(index, _)| *index != fault);
+        others.any(|(_, it)| it.until.is_none_or(|until| until >= since))
+    }
+
     pub fn handle_fault_over(&mut self, fault: usize, now: Instant) {
         self.faults[fault].until = Some(now + BLAME_MARGIN);
     }

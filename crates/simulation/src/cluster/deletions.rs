@@ -44,13 +44,19 @@ impl Cluster {
         }
         let since = now().saturating_sub(READING_COUNTS_FOR);
         let read = self.objects.seen_sound_since(&program.prefix(), since);
-        // Whatever is stored after a reading has its writer's read-back.
+        let needed = self.needed_checkpoints(program);
+        // Whatever is stored after a reading has its writer's read-back. What was stored before has none.
         if let Some(newest_read) = read.iter().filter_map(|key| age_of_key(key)).max() {
-            led_to.retain(|age| *age <= newest_read);
+            let was_stored_before = |age: &Age| {
+                let top = needed.iter().find(|it| age_of(it) == *age).and_then(|it| it.last());
+                let written_at = top.and_then(|it| self.objects.last_written_at(&it.key(program)));
+                written_at.is_some_and(|at| at < since)
+            };
+            led_to.retain(|age| *age <= newest_read || was_stored_before(age));
         }
         let deletion =
             Arc::<str>::from(format!("{host} gave up with `{}` at {:.3?}", keys[0], now()));
-        for layers in self.needed_checkpoints(program) {
+        for layers in needed {
             let top = age_of(&layers);
             if led_to.remove(&top) && !self.has_been_read(program, &layers) {
                 violate(format!(

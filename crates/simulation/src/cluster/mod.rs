@@ -137,7 +137,7 @@ impl Cluster {
             refusals: refusals.clone(),
             controller_keys: Mutex::default(),
             unproved: Mutex::default(),
-            history: Mutex::new(History::new(hosts.clone(), flawed.is_some())),
+            history: Mutex::new(History::new(hosts.clone())),
             hosts,
         });
         tracing::info!(hosts = ?cluster.hosts, limits = ?cluster.limits, flawed = ?cluster.flawed);

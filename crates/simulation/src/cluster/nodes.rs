@@ -57,7 +57,9 @@ impl Cluster {
         // Weak, as the cluster keeps the monitor.
         let cluster = Arc::downgrade(self);
         let monitor = Monitor::default().on_revocation(move |id, why| {
-            cluster.upgrade().inspect(|cluster| cluster.history().handle_revocation(id, why));
+            cluster
+                .upgrade()
+                .inspect(|it| it.history().handle_revocation(id, why, it.flawed == Some(host)));
         });
         let cluster = Arc::downgrade(self);
         let monitor = monitor.on_status(move |id, status| {

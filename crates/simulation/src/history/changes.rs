@@ -65,6 +65,7 @@ impl History {
         let parent = self.subject(parent).clone();
         let child = self.subject(child);
         child.changes.inherited_records = inherited_records;
+        child.has_run_on_faulty_processor |= parent.has_run_on_faulty_processor;
         (child.clean_ends, child.may_exit, child.may_trap) =
             (parent.clean_ends, parent.may_exit, parent.may_trap);
     }

@@ -68,7 +68,6 @@ pub struct History {
     pub has_resuming_model: bool,
     pub resumable_answers: Vec<resumed_answers::ResumableAnswer>,
     pub keeping: Keeping,
-    has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
     records: BTreeMap<(u64, u64), Record>,
@@ -79,7 +78,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(hosts: Vec<Host>, has_faulty_processor: bool) -> Self {
+    pub fn new(hosts: Vec<Host>) -> Self {
         Self {
             impairments: Impairments::new(hosts),
             has_random_faults: false,
@@ -95,7 +94,6 @@ impl History {
             has_resuming_model: false,
             resumable_answers: Vec::new(),
             keeping: Keeping::Nothing,
-            has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),
             entropy: BTreeSet::new(),

@@ -29,6 +29,8 @@ pub struct ProgramHistory {
     /// Some of what is stored of it has been damaged or deleted.
     pub is_damaged: bool,
     pub has_run_on_faulty_processor: bool,
+    /// Whether some incarnation has handed its state to new code.
+    pub was_upgraded: bool,
     pub was_retried: bool,
     /// After that, the store lacked something of it while faults kept every good copy away.
     pub was_out_of_reach_since_retry: bool,
@@ -61,6 +63,7 @@ impl History {
 
     pub fn handle_status(&mut self, Incarnation { program, epoch }: Incarnation, status: &Status) {
         let subject = self.subject(program);
+        subject.was_upgraded |= matches!(status, Status::Upgraded(..));
         if Some(epoch) < subject.epoch {
             return;
         }
@@ -88,13 +91,19 @@ impl History {
         })
     }
 
-    /// Damaged state must be noticed before it is run, so only a faulty processor explains a
-    /// divergence. Nothing explains a hole in the journal, which never loses a second copy here.
+    /// Damaged state must be noticed before it is run, so only a faulty processor explains a divergence,
+    /// and only if that has run the program or replays it now. Nothing explains a hole in the journal, which never loses a second copy here.
     ///
     /// Damage always leaves a good copy, so it explains the revocation and nothing that follows.
-    pub fn handle_revocation(&mut self, Incarnation { program, epoch }: Incarnation, why: &str) {
-        let Self { has_faulty_processor, has_early_corruption, .. } = *self;
+    pub fn handle_revocation(&mut self, id: Incarnation, why: &str, is_on_faulty_processor: bool) {
+        let (Incarnation { program, epoch }, has_early_corruption) =
+            (id, self.has_early_corruption);
+        let has_spoilt_any = self.programs.values().any(|it| it.has_run_on_faulty_processor);
         let subject = self.subject(program);
+        // A fork replays its parent, which is not known here until the fork has answered.
+        let may_replay_another = subject.identity.is_none() && has_spoilt_any;
+        let has_faulty_processor =
+            is_on_faulty_processor || subject.has_run_on_faulty_processor || may_replay_another;
         let cause = if why.contains(DIVERGED) {
             subject.revoked_at.push(now());
             has_faulty_processor.then_some(Cause::FaultyProcessor)

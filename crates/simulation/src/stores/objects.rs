@@ -41,6 +41,7 @@ struct GroundTruth {
     written: BTreeSet<String>,
     /// When each object was last read while it was sound. A write proves nothing, and nor does its read-back.
     seen_sound_at: BTreeMap<String, Duration>,
+    last_written_at: BTreeMap<String, Duration>,
     bad_writes_until: Duration,
     early_corruption_until: Duration,
     /// Layers that are to be damaged once they have been read.
@@ -116,6 +117,10 @@ impl Objects {
         !self.is_damaged(key) && at_once(self.bucket.head(&key.into())).is_ok()
     }
 
+    pub fn last_written_at(&self, key: &str) -> Option<Duration> {
+        self.truth.lock().last_written_at.get(key).copied()
+    }
+
     pub fn seen_sound_at(&self, key: &str) -> Duration {
         self.truth.lock().seen_sound_at.get(key).copied().unwrap_or_default()
     }
@@ -141,6 +146,7 @@ impl Objects {
     /// A store that has damaged an object once may do so again, so some repairs are bad writes too.
     fn handle_written(&self, key: &str) {
         let mut truth = self.truth.lock();
+        truth.last_written_at.insert(key.into(), now());
         let capture = |key: &str| {
             key.rsplit_once('-').filter(|_| key.contains("layer")).map(|it| it.0.to_owned())
         };

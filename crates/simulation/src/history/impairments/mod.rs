@@ -168,9 +168,11 @@ impl Impairments {
         absences.map(|it| it.start + length..it.end).any(|overdue| overlap(&overdue, time))
     }
 
-    /// Whether the machines that no fault touches are enough to run every program.
+    /// Whether the machines that are at worst slow are enough to run every program.
     fn has_quorum(&self, time: Duration) -> bool {
-        let is_sound = |host| self.is_sound(host, time);
+        let is_sound = |host| {
+            self.in_force(time).all(|it| it.host != host || it.impairment == Impairment::Slow)
+        };
         is_sound(Host::Metadata)
             && self.journal_has_quorum(time)
             && self.all(is_controller).any(is_sound)
