@@ -570,6 +570,14 @@ async fn a_server_may_leave_out_its_last_empty_line() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_feed_that_goes_on_after_its_last_word_is_not_whole_when_it_is_cut() {
+    let first = "data: yes\n\ndata: [DONE]\n\n";
+    for rest in ["data: do not\n\n", "data: do n"] {
+        assert!(!answer(LastEventId, &[&sized(&format!("{first}{rest}"), 9)]).await.1, "{rest}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn half_an_event_rules_out_a_204_though_its_stream_brought_nothing_else() {
     let streams = [&*ids("1 2"), "id: 3\ndata: wo", NO_CONTENT];
     assert_eq!(answer(LastEventId, &streams).await, (ids("1 2"), false));

@@ -38,6 +38,8 @@ pub enum Stage {
 pub enum Sign {
     /// An event that has an id, and is not the last.
     Event,
+    /// One that has data, and no id.
+    UnnamedEvent,
     /// The event that the protocol sends last. For plain events, that is `[DONE]`.
     LastEvent,
     /// A model's `[DONE]`.
@@ -62,7 +64,9 @@ impl Stage {
             (Model | Plain, _, Sign::Event) => Self::Running,
             (Plain, Self::Running | Self::Closed, Sign::FramedEnd | Sign::NoContent) => Self::Done,
             (Plain, Self::Running, Sign::Close) => Self::Closed,
-            (Plain, Self::Running | Self::Closed, Sign::Tear) => Self::Torn,
+            // A feed may say `[DONE]` after each of its answers.
+            (Plain, Self::Done, Sign::UnnamedEvent) => Self::Running,
+            (Plain, Self::Running | Self::Closed | Self::Done, Sign::Tear) => Self::Torn,
             _ => self,
         }
     }
@@ -91,7 +95,8 @@ mod tests {
     fn plain_events_are_whole_by_their_framing_their_last_word_or_a_204() {
         for (signs, is_whole) in [
             (&[Event, FramedEnd][..], true),
-            (&[LastEvent, Tear], true),
+            (&[LastEvent, Tear], false),
+            (&[LastEvent, UnnamedEvent, Close], false),
             (&[Close, NoContent], true),
             (&[Tear, Event, FramedEnd], true),
             (&[Event, Close, Close], false),

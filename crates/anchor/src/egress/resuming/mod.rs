@@ -523,7 +523,10 @@ impl Events {
             None if self.dialect == Resume::GeminiInteractions => {
                 self.cursor.passed.push(&sse::data(bytes).unwrap_or_default());
             }
-            None => self.is_past_cursor = true,
+            None => {
+                self.is_past_cursor = true;
+                self.handle_sign(Sign::UnnamedEvent);
+            }
         }
         if is_last {
             self.handle_sign(Sign::LastEvent);
