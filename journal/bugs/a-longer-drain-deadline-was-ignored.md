@@ -1,0 +1,9 @@
+# A drain's longer deadline was ignored
+
+**Found by** an independent review.
+
+**How it showed.** An operator ran `drain` on an anchor, interrupted it, and ran it again with `--deadline 600`. Answers were cut at the first deadline, and the second command reported success.
+
+**Cause.** The leader kept the sooner of two deadlines, so that a repeat of one call could not put it off. It did not tell a repeat from a new call.
+
+**Fix.** None yet.
