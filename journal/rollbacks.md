@@ -4,6 +4,8 @@
 
 **The design.** A rollback is a [rollout](rollouts.md) to the revision before, with no probation. A failed program is rewound and then hands its state over, as two commits, and either state between them is one that the rollout knows how to go on from. So no leader needs to remember anything.
 
+The state between those commits let the bad code run, and the choice of the moment went by revisions' numbers. [Both have been replaced](which-code-a-program-should-run.md).
+
 ## The way back is a kept point
 
 A history's refuge already had the moment of an upgrade, but only for two checkpoints. It names spans, so keeping it for a day would keep every executor's log for a day. The moment is now also a point in the program's archive, whose records are copied to the store as for `[history]`.
@@ -41,6 +43,6 @@ With the sleepers' rig (`--release rollbacks`), at a load average of about 170, 
 The first run showed that a rollback was paced as background work, though its users are down. It now takes four programs on each executor whatever the load. [On a quiet machine](releases-at-full-size.md#rollbacks-of-1000), 1,000 then came back in 30 s.
 While the executors had no room for copies, a few programs could not hand over for 40 s. They were listed as waiting, and the one that was followed got the old code with no further command.
 
-A call that new code makes as it takes over counts as a timer's turn. So `--rewind` leaves every program of such a release paused, until `release`. Marking that first wake as a start would avoid it, and has not been tried.
+A call that new code makes as it takes over counts as a timer's turn. So `--rewind` leaves every program of such a release paused, until `release`. Marking that first wake as a start [has since cured that](bugs/a-takeovers-call-paused-the-old-code.md).
 
 An independent review found that a rollback went to a revision which had been deployed and never rolled out, and whose handlers emptied the state. A deploy now keeps the way back if no program has the code that it replaces. If even one has, or the deploy is a canary, that is still the revision before, and a rollback [refuses to give it to programs that came from another](bugs/a-deploy-closed-the-way-back.md).

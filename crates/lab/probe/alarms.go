@@ -34,4 +34,12 @@ func setAlarms(argument string) error {
 func ring(_ http.ResponseWriter, r *http.Request) {
 	count++
 	fmt.Println("rang", r.Header.Get("Driftwood-Alarm"), time.Now().UnixMilli())
+	dieIfFatal()
+}
+
+// dieIfFatal ends a program that has $FATAL set.
+func dieIfFatal() {
+	if os.Getenv("FATAL") != "" {
+		os.Exit(3)
+	}
 }

@@ -42,6 +42,7 @@ func obey(command string, handshake http.Header) string {
 func carryOut(verb, argument string) (answer string, err error) {
 	switch verb {
 	case "count":
+		dieIfFatal()
 		count++
 		answer = strconv.Itoa(count)
 	case "alarms":

@@ -121,6 +121,12 @@ pub enum Hold {
         /// As after any release.
         refused: Vec<String>,
     },
+    /// A rollback has rewound it only so that it gives its state to other code. It is paused, and its users' input waits
+    /// at their anchors too. From level 5 on.
+    HandingBack {
+        /// Whether that other code is to be held.
+        stays_held: bool,
+    },
 }
 
 impl Hold {
@@ -137,7 +143,17 @@ impl Hold {
 
     /// Whether alarms must.
     pub fn holds_alarms(&self) -> bool {
-        matches!(self, Self::Restored | Self::Paused)
+        *self == Self::Restored || self.is_paused()
+    }
+
+    /// Whether its clock stands still.
+    pub fn is_paused(&self) -> bool {
+        *self == Self::Paused || self.is_handing_back()
+    }
+
+    /// Whether its users' input must wait.
+    pub fn is_handing_back(&self) -> bool {
+        matches!(self, Self::HandingBack { .. })
     }
 
     /// Whether there is nothing to say of it.

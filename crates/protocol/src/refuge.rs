@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::code::CodeDigest;
 use crate::{History, Lineage, Position};
 
 /// A refuge keeps a part of a log, and with it a data key. This many checkpoints are about 15 minutes of computing.
@@ -24,8 +25,11 @@ pub struct Refuge {
 /// What tells the old code's spec from the new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldCode {
-    /// A revision of the app that has this code.
+    /// The revision that the program had. It orders the code among the app's others.
     pub revision: u64,
+    /// From level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<CodeDigest>,
     /// From its spec.
     pub predecessor: Option<String>,
     /// Whether only a [pause](crate::permit::Hold::Paused) kept it from failing.

@@ -130,9 +130,8 @@ impl Period {
     pub fn archived(past: &Past, present: &Spec, then: &Spec, chunks: u64) -> Option<Self> {
         let lineage = past.lineage_to(&Place { uid: then.uid.clone(), chunks });
         let lineage = lineage.filter(|it| it.parent.is_none())?;
-        let Spec { module, edits, args, env, uid, predecessor, .. } = then.clone();
-        let is_old_code = (&module, &args, &env) != (&present.module, &present.args, &present.env);
-        let spec = Arc::new(Spec { module, edits, args, env, uid, predecessor, ..present.clone() });
+        let is_old_code = then.code() != present.code();
+        let spec = Arc::new(then.with_limits(present.limits()));
         Some(Self { spec, lineage, until: chunks, reaches_end: false, is_old_code })
     }
 

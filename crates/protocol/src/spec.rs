@@ -70,12 +70,6 @@ impl Spec {
         env.insert(Self::NAME_VARIABLE.into(), name.clone());
         Self { id, uid, name, env, ..self.clone() }
     }
-
-    /// A running program has read its arguments and its environment, so those count as code.
-    pub fn has_code_of(&self, other: &Self) -> bool {
-        let Self { module, edits, args, env, .. } = other;
-        (&self.module, &self.edits, &self.args, &self.env) == (module, edits, args, env)
-    }
 }
 
 /// The most that a program's files may hold. A lower limit takes nothing away that is there.

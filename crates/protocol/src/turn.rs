@@ -56,7 +56,7 @@ pub enum Cause {
     Timer,
     /// Any other news of a stream, such as a server's bytes on a raw connection, or a user who leaves.
     Stream,
-    /// The program's start.
+    /// The program's start, or that of new code.
     Start,
 }
 

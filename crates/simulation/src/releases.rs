@@ -126,7 +126,7 @@ async fn ship(operator: &Operator, release: Release, history: &str) -> Steer {
     let forward = if chance::one_in(3) {
         operator.execute(Command::DeployCanary(app(release, history), Share::from(50.0))).await;
         sleep(chance::millis(0..3_000)).await;
-        steer(Steer::Promote(Promote { force: true })).await
+        steer(Steer::Promote(Promote { force: true, revision: None })).await
     } else {
         operator.execute(Command::Deploy(app(release, history))).await;
         steer(Steer::Upgrade(UpgradeApp::default())).await

@@ -36,8 +36,8 @@ impl Apps {
     }
 
     /// For its counts. The caller has it saved.
-    pub fn rollout_mut(&mut self, name: &str) -> Option<&mut Rollout> {
-        self.revisions.get_mut(name)?.rollout_mut()
+    pub fn rollout_mut(&mut self, name: &str, serial: u64) -> Option<&mut Rollout> {
+        self.revisions.get_mut(name)?.rollouts_mut().find(|it| it.serial == serial)
     }
 
     /// Returns whether the app must be saved.
@@ -141,18 +141,14 @@ impl Apps {
 
     /// What is needed to make `old` again, once the program has been given new code.
     pub fn old_code(&self, old: &Spec, was_paused: bool) -> Option<OldCode> {
-        let mut revisions = self.revisions.get(&old.app)?.iter();
-        let same =
-            revisions.find(|it| respecify(&it.app, old).is_ok_and(|it| it.has_code_of(old)))?;
-        Some(OldCode { revision: same.number, predecessor: old.predecessor.clone(), was_paused })
+        self.revisions.get(&old.app)?.old_code(old, was_paused)
     }
 
     /// The spec that was upgraded to `new`, with the limits and rules of that.
     pub fn before_upgrade(&self, new: &Spec, old: &OldCode) -> Option<Spec> {
-        let app = &self.revisions.get(&new.app)?.get(old.revision)?.app;
-        let Spec { module, edits, args, env, .. } = respecify(app, new).ok()?;
+        let app = &self.revisions.get(&new.app)?.of_old_code(old, new)?.app;
         let (uid, predecessor) = (new.predecessor.clone()?, old.predecessor.clone());
-        Some(Spec { module, edits, args, env, uid, predecessor, ..new.clone() })
+        Some(Spec { uid, predecessor, ..respecify(app, new).ok()?.with_limits(new.limits()) })
     }
 
     /// A spec that lacks only its ids.

@@ -437,45 +437,6 @@ impl Cluster {
         Ok(Goal::Moved { id: program.id(), from_epoch, to })
     }
 
-    fn retry(&mut self, name: &str, from_epoch: Option<Epoch>) -> Result<ProgramId, Refusal> {
-        let program = self.named_program(name)?;
-        check_has_reached(program, from_epoch)?;
-        let (id, is_unassigned) = (program.id(), program.needs_owner_at.is_some());
-        if from_epoch.is_some_and(|seen| seen < program.record.epoch || is_unassigned) {
-            return Ok(id);
-        }
-        if program.record.outcome.is_none() || !program.needs_module() || program.removed {
-            return Err(Conflict.because(format!("`{name}` has neither failed nor diverged")));
-        }
-        // It could not run, and its users, who are now turned away, would wait for it.
-        if self.audit.has_lost(program, &self.audit_facts()) {
-            let why = format!("no good copy can be found of any checkpoint of `{name}`");
-            return Err(Conflict
-                .because(why)
-                .help("`driftwood status` says how to bring one back"));
-        }
-        let deployed =
-            self.apps.deployed().get(&program.spec.app).map_or(0, |it| it.manifest.memory_bytes);
-        self.check_quota(&program.spec.app, 1, program.spec.memory_bytes.max(deployed))?;
-        self.fleet.change(id, |it| (it.record.outcome, it.record.is_left_behind) = (None, false));
-        self.raise_memory_limit(id);
-        self.unsaved.urgently(Key::Program(id));
-        self.reassign(id, None);
-        Ok(id)
-    }
-
-    /// Gives a program the `memory` of its app's latest deployment, if that is more. Its next
-    /// incarnation journals the change.
-    fn raise_memory_limit(&mut self, id: ProgramId) {
-        let Some(Program { spec, .. }) = self.fleet.program(id) else { return };
-        let deployed = self.apps.deployed().get(&spec.app).map(|app| app.manifest.memory_bytes);
-        let Some(bytes) = deployed.filter(|bytes| *bytes > spec.memory_bytes) else { return };
-        self.record_event(spec.name.clone(), format!("may now use {} MiB of memory", bytes >> 20));
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
-        Arc::make_mut(&mut program.spec).memory_bytes = bytes;
-        program.is_spec_dirty = true;
-    }
-
     fn role_of(&self, name: &str) -> Result<NodeRole, Refusal> {
         let node = self.nodes().into_iter().find(|node| node.name == name);
         node.map(|node| node.role).ok_or_else(|| {
@@ -640,7 +601,10 @@ pub(super) fn check_request(request: Option<&String>) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn check_has_reached(program: &Program, from_epoch: Option<Epoch>) -> Result<(), Refusal> {
+pub(super) fn check_has_reached(
+    program: &Program,
+    from_epoch: Option<Epoch>,
+) -> Result<(), Refusal> {
     let (name, epoch) = (&program.spec.name, program.record.epoch);
     from_epoch.filter(|seen| *seen > epoch).map_or(Ok(()), |seen| {
         Err(Conflict

@@ -1,5 +1,7 @@
 //! Changes an app's revisions, and all that follows from which is current.
 
+use std::collections::BTreeSet;
+
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::edition::Edition;
@@ -7,9 +9,9 @@ use driftwood_protocol::edition::Edition;
 use super::Cluster;
 use super::goals::Goal;
 use crate::Manifest;
-use crate::records::{App, Key, Revision, Revisions};
+use crate::records::{App, Baseline, Key, Revision, Revisions};
 use crate::view::RefusalKind::{Conflict, Pending};
-use crate::view::{Refusal, RevisionView, Share};
+use crate::view::{Refusal, RevisionView, RolloutKind, Share};
 
 /// The caller deploys again, which gives the module a new name.
 const COLLECTED_MEANWHILE: &str = "unused modules may have been deleted during the deploy";
@@ -43,31 +45,28 @@ impl Cluster {
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
         let old = self.apps.revisions(&name).ok().cloned();
         let is_new = old.as_ref().is_none_or(|it| it.current().app != app);
-        let mut revisions = match old.clone() {
-            Some(mut revisions) if is_new => {
-                // A rollback must not give programs code that was deployed in between, and that none has run.
-                let is_run = |it: &Revision| {
-                    self.fleet.cohorts(&name).any(|cohort| it.app.has_code_of(&cohort.spec))
-                };
-                let was_unused =
-                    !is_run(revisions.standard()) && revisions.before().is_some_and(is_run);
-                // Nor may it stop at a revision that differs only in `[upgrade]`, which would change no program.
-                let mut replaced = revisions.standard().app.clone();
-                replaced.manifest.upgrade.clone_from(&app.manifest.upgrade);
-                let is_same =
-                    replaced == app && revisions.canary().is_none() && revisions.before().is_some();
-                revisions.deploy(app, self.now_ms(), is_same || was_unused && canary.is_none());
-                revisions
-            }
-            revisions => revisions.unwrap_or_else(|| Revisions::first(app, Some(self.now_ms()))),
-        };
+        let mut revisions =
+            old.clone().unwrap_or_else(|| Revisions::first(app.clone(), Some(self.now_ms())));
+        let baseline = self.baseline(&revisions, &app);
+        if is_new && old.is_some() {
+            // A rollback must not give programs code that was deployed in between, and that none has run.
+            let was_unused = !self.is_run(revisions.current())
+                && revisions.before().is_some_and(|it| self.is_run(it));
+            // Nor may it stop at a revision that differs only in `[upgrade]`, which would change no program.
+            let is_same = differs_only_in_plan(&revisions.current().app, &app)
+                && revisions.before().is_some();
+            let mut needed = self.being_left(&revisions);
+            needed.extend(canary.iter().flat_map(|_| [baseline.standard, baseline.spared]));
+            let keeps_way_back = is_same || was_unused && canary.is_none();
+            revisions.deploy(app, self.now_ms(), keeps_way_back, &needed);
+        }
         if is_new {
             let number = revisions.current().number;
             let text = format!("was deployed as module {:.12}, in revision {number}", module.0);
             self.record_event(name.clone(), text);
         }
         match canary {
-            Some(share) => self.make_canary(&mut revisions, share),
+            Some(share) => self.make_canary(&mut revisions, share, baseline),
             None => revisions.end_canary(),
         }
         if old.as_ref() != Some(&revisions) {
@@ -75,6 +74,31 @@ impl Cluster {
         }
         module.with_base().for_each(|it| self.audit.reconsider(Subject::Module(it), self.now));
         Ok(Goal::Deployed(name))
+    }
+
+    fn is_run(&self, Revision { app, .. }: &Revision) -> bool {
+        self.fleet.cohorts(&app.manifest.name).any(|it| app.has_code_of(&it.spec))
+    }
+
+    /// The revisions that a rollback has yet to take from some program.
+    fn being_left(&self, revisions: &Revisions) -> BTreeSet<u64> {
+        let target = revisions.rollouts().filter(|it| it.is_rollback()).map(|it| it.revision).min();
+        let later = revisions.iter().filter(|it| target.is_some_and(|target| it.number > target));
+        let left = BTreeSet::from_iter(later.filter(|it| self.is_run(it)).map(|it| it.number));
+        left.iter().copied().chain(target.filter(|_| !left.is_empty())).collect()
+    }
+
+    /// What would stay in force beside a canary of `app`. The app's settings never go back to an earlier revision's.
+    /// New programs' code does only if `app` was deployed for a dry run, and the others still have the code before.
+    fn baseline(&self, revisions: &Revisions, app: &App) -> Baseline {
+        let current = revisions.current();
+        let mut targets = revisions.rollouts().filter(|it| it.kind != RolloutKind::KeepCode);
+        let is_rolled_out = targets
+            .any(|it| revisions.get(it.revision).is_some_and(|it| it.app.code() == app.code()));
+        let is_untried = differs_only_in_plan(&current.app, app) && !is_rolled_out;
+        let before = revisions.before().filter(|it| is_untried && self.is_run(it));
+        let spared = before.unwrap_or(current).number;
+        revisions.baseline().unwrap_or(Baseline { standard: current.number, spared })
     }
 
     pub(super) fn remove_app(&mut self, name: String) -> Result<Goal, Refusal> {
@@ -153,9 +177,15 @@ impl Cluster {
         if lifetimes != self.idle_lifetimes_ms() {
             self.send_cluster_info();
         }
-        self.review_roll(name);
+        self.review_rolls(name);
         self.unsaved.urgently(key);
     }
+}
+
+fn differs_only_in_plan(old: &App, new: &App) -> bool {
+    let mut old = old.clone();
+    old.manifest.upgrade.clone_from(&new.manifest.upgrade);
+    old == *new
 }
 
 /// Only the manifest's keys, since a token that may list revisions may not see their values.
@@ -173,6 +203,7 @@ fn changes(old: &App, new: &App) -> Vec<String> {
         ("ingress", a.ingress != b.ingress),
         ("history", a.history != b.history),
         ("lifetime", a.lifetime != b.lifetime),
+        ("upgrade", a.upgrade != b.upgrade),
     ];
     keys.into_iter().filter(|(_, differs)| *differs).map(|(key, _)| key.to_owned()).collect()
 }

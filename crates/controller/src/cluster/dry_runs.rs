@@ -5,7 +5,6 @@ use std::sync::Arc;
 use driftwood_protocol::Spec;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::dry_run::{DryRun, Findings};
-use driftwood_protocol::permit::Hold;
 
 use super::goals::Goal;
 use super::policies::recovery;
@@ -37,7 +36,7 @@ impl Cluster {
         let latest = self.apps.respecify(&spec)?;
         let successor = Arc::new(Spec { uid, predecessor: Some(spec.uid.clone()), ..latest });
         let plan = self.apps.revisions(&spec.app)?.current().app.manifest.upgrade.clone();
-        let is_paused = program.record.hold == Hold::Paused;
+        let is_paused = program.record.hold.is_paused();
         let order = DryRun { spec, history, is_paused, successor, plan };
         self.order(executor, Order::DryRun(request.0, Box::new(order)));
         Ok(Goal::Tried(executor))

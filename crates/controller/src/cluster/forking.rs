@@ -11,7 +11,7 @@ use super::commands::check_namespace;
 use super::fleet::Program;
 use super::goals::Goal;
 use super::pending_fork::{PendingFork, Source};
-use super::reviews::refusal_of;
+use super::reviews::{check_depth, refusal_of};
 use super::rewinding::Rewinder;
 use super::{Answer, Cluster, RequestId};
 use crate::records::ProgramRecord;
@@ -94,6 +94,7 @@ impl Cluster {
             })?;
             let period = this.period_of(parent, &found).filter(|_| pending.is_about(parent));
             let period = period.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?;
+            check_depth(&period)?;
             let record = pending.record_at(parent, &period, &found);
             this.make_fork(pending, period.spec, record)
         });

@@ -16,10 +16,15 @@ const KEY_BYTES_MAX: usize = 128;
 impl Cluster {
     pub(super) fn release_hold(&mut self, name: &str, release: Release) -> Result<Goal, Refusal> {
         let id = self.program_named(name)?;
-        if let Some(hold) = released(&self.surviving(id)?.record.hold, name, release)? {
+        let record = &self.surviving(id)?.record;
+        if let Some(hold) =
+            released(&record.hold, name, release)?.filter(|_| record.awaits_release())
+        {
             self.fleet.change(id, |program| {
-                (program.record.hold, program.record.was_held) = (hold, false)
+                let record = &mut program.record;
+                (record.hold, record.is_from_backup, record.was_held) = (hold, false, false);
             });
+            self.sort_in_roll(id);
             self.unsaved.urgently(Key::Program(id));
             self.record_event(name.to_owned(), "was released");
         }
@@ -33,6 +38,10 @@ fn released(hold: &Hold, name: &str, Release { refuse }: Release) -> Result<Opti
         return Err(Invalid.because(format!(
             "a release may refuse {REFUSALS_MAX} keys, of up to {KEY_BYTES_MAX} bytes each"
         )));
+    }
+    // The calls that wait go with its code, and are never sent.
+    if hold.is_handing_back() {
+        return Ok(Some(Hold::HandingBack { stays_held: false }));
     }
     if *hold == Hold::Paused {
         return Ok(Some(Hold::Resumed { refused: refuse }));

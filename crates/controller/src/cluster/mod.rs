@@ -70,6 +70,7 @@ mod repairs;
 mod replicas;
 mod restatements;
 mod restoring;
+mod retrying;
 mod reviews;
 mod rewinding;
 mod rewinds;
@@ -390,7 +391,7 @@ impl Cluster {
             families: families::Families::default(),
             forks: forks::Forks::default(),
             rewinds: rewinds::Rewinds::default(),
-            rolls: BTreeMap::new(),
+            rolls: rollouts::Rolls::default(),
             door: door::Door::default(),
             waiters: BTreeMap::new(),
             progressed: false,

@@ -140,7 +140,7 @@ impl PendingFork {
 
     /// The first record of a fork that has all of its parent's `past`, and so may repeat whatever that does next.
     pub fn record(&self, parent: &Program, past: Lineage) -> ProgramRecord {
-        let was_paused = parent.record.hold == Hold::Paused;
+        let was_paused = parent.record.hold.is_paused();
         let (is_paused, breaks_effects) = (self.fork.paused || was_paused, !was_paused);
         let rescue = Rescue { chunks: u64::MAX, is_paused, breaks_effects, ..Rescue::default() };
         let rescue = is_paused.then_some(rescue);
@@ -150,7 +150,7 @@ impl PendingFork {
     /// That of one which begins at an earlier moment.
     pub fn record_at(&self, parent: &Program, period: &Period, found: &Found) -> ProgramRecord {
         let is_paused = self.fork.paused
-            || parent.record.hold == Hold::Paused
+            || parent.record.hold.is_paused()
             || parent.was_paused_in(period)
             || self.replaces_parent() && found.has_timers_turn;
         // A parent that has failed does nothing more, and its last turn comes again only if somebody sends it.

@@ -229,6 +229,9 @@ impl Cluster {
         let asked = self.fleet.program(id).and_then(|program| program.releasing);
         self.close_released(owner, id, at, asked.unwrap_or(Ending::GivenUp));
         self.fleet.change(id, |program| program.placement_failure = None);
+        if asked == Some(Ending::Failed) {
+            return self.fail_again(id);
+        }
         self.reassign(id, Some(owner));
     }
 

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::Outcome;
 use driftwood_protocol::long_sleep::ModuleUse;
-use driftwood_protocol::permit::Hold;
 
 use super::fleet::Program;
 use super::goals::Goal;
@@ -176,10 +175,7 @@ impl Cluster {
         program.record.standbys.clear();
         if program.has_past() {
             let epoch = program.record.epoch;
-            program.record.was_held |= matches!(program.record.hold, Hold::Held | Hold::Paused);
-            if program.record.hold != Hold::Paused {
-                program.record.hold = Hold::Restored;
-            }
+            program.record.hold_restored();
             // A long sleeper has no effect under way.
             if program.record.long_sleep.is_none() {
                 // Only its owner knew whether it had been used since.

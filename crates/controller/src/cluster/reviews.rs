@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use driftwood_protocol::control::{Incarnation, Order, Outcome};
 use driftwood_protocol::fork::Rescue;
+use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::rewind::{Before, Found, NotFound, Period, Purpose, Review};
 use driftwood_protocol::{Boot, History, Position};
 use rand::Rng;
@@ -92,32 +93,40 @@ pub fn rescue_at(found: &Found, period: &Period, is_paused: bool) -> Rescue {
     }
 }
 
+/// A moment before the last of those forks and rewinds is never refused.
+pub fn check_depth(period: &Period) -> Result<(), Refusal> {
+    if period.lineage.parent.as_ref().is_none_or(|it| it.forks.len() < GENERATIONS_MAX) {
+        return Ok(());
+    }
+    Err(Conflict
+        .because(format!(
+            "`{}` has been forked or rewound too often in a row, and has failed each time before its first checkpoint",
+            period.spec.name
+        ))
+        .help("name an earlier turn or `upgrade` with `--before`, or roll its app back"))
+}
+
 impl Program {
     /// Why nothing can be made of its past, if that is so.
     pub fn why_no_past(&self) -> Option<&'static str> {
-        let inherited = self.record.history.parent().map_or(0, |it| it.forks.len());
-        let why_not =
-            "it comes from too many forks and rewinds in a row, of which none had a checkpoint";
-        match self.has_past() {
-            true => (inherited >= GENERATIONS_MAX).then_some(why_not),
-            false => Some("it has ended"),
-        }
+        (!self.has_past()).then_some("it has ended")
     }
 
     /// Whether only a pause kept the code of this period from failing.
     pub fn was_paused_in(&self, period: &Period) -> bool {
-        let old_code = self.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        let kept = self.record.archive.hand_overs().find(|it| *it.0 == period.spec.uid);
-        period.is_old_code && kept.map_or(old_code, |it| it.1).is_some_and(|it| it.was_paused)
+        let old_code = self.old_code_of(&period.spec.uid).flatten().or(self.refuges_code());
+        period.is_old_code && old_code.is_some_and(|it| it.was_paused)
     }
 
-    /// The `uid` of the code whose hand-over is the moment of its upgrade, if its archive has that.
-    fn hand_over_for(&self, by: Rewinder) -> Option<String> {
-        let found = self.record.archive.hand_overs().find(|(uid, code)| match by {
-            Rewinder::Operator => self.spec.predecessor.as_ref() == Some(uid),
-            Rewinder::Rollback { .. } => by.may_end_on(*code),
-        });
-        found.map(|it| it.0.clone())
+    /// What is known of the code with this `uid`, if the moment at which that handed over is kept.
+    pub fn old_code_of(&self, uid: &String) -> Option<Option<&OldCode>> {
+        let in_refuge = self.refuges_code().filter(|_| self.spec.predecessor.as_ref() == Some(uid));
+        let in_archive = self.record.archive.hand_overs().find(|it| it.0 == uid);
+        in_archive.map(|it| it.1).or(in_refuge.map(Some))
+    }
+
+    fn refuges_code(&self) -> Option<&OldCode> {
+        self.record.history.refuge.as_ref()?.old_code.as_ref()
     }
 }
 
@@ -179,10 +188,13 @@ impl Cluster {
         before: Option<Before>,
         by: Rewinder,
     ) -> Review {
-        let handed_over = program.hand_over_for(by).filter(|_| before == Some(Before::Upgrade));
+        let handed_over = match by {
+            _ if before != Some(Before::Upgrade) => None,
+            Rewinder::Operator => program.spec.predecessor.clone(),
+            Rewinder::Rollback => self.rollbacks_hand_over(program),
+        };
+        let handed_over = handed_over.filter(|uid| program.old_code_of(uid).is_some());
         let old_code = history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        let old_code =
-            old_code.filter(|it| by.may_end_on(Some(it)) || before != Some(Before::Upgrade));
         let old_code = old_code.and_then(|old| self.apps.before_upgrade(&program.spec, old));
         let old_code = old_code.filter(|it| self.may_use_module(&it.module)).map(Arc::new);
         let old_code = old_code.filter(|it| handed_over.as_ref().is_none_or(|uid| it.uid == *uid));

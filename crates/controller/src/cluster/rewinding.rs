@@ -4,17 +4,16 @@ use std::sync::Arc;
 
 use driftwood_protocol::fork::{Parent, Rescue};
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::rewind::{Found, Period};
-use driftwood_protocol::{History, Lineage, ProgramId};
+use driftwood_protocol::{History, Lineage, ProgramId, Spec};
 
 use super::Cluster;
 use super::commands::check_request;
 use super::fleet::Program;
 use super::goals::{Goal, require};
-use super::reviews::rescue_at;
+use super::reviews::{check_depth, rescue_at};
 use super::rewinds::Step;
-use crate::records::LastRewind;
+use crate::records::{LastRewind, Overrides};
 use crate::view::RefusalKind::Pending;
 use crate::view::{Ending, Refusal, Rewind, Rewound};
 
@@ -22,17 +21,7 @@ use crate::view::{Ending, Refusal, Rewind, Rewound};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Rewinder {
     Operator,
-    /// A rollback to this revision.
-    Rollback {
-        to: u64,
-    },
-}
-
-impl Rewinder {
-    /// Code of which no revision is kept is older than any that is.
-    pub fn may_end_on(self, code: Option<&OldCode>) -> bool {
-        !matches!((self, code), (Self::Rollback { to }, Some(code)) if code.revision > to)
-    }
+    Rollback,
 }
 
 impl Cluster {
@@ -124,23 +113,28 @@ impl Cluster {
         let program = self.surviving(id)?;
         let period = self.period_of(program, found);
         let period = period.ok_or_else(|| Pending.because("its history has changed meanwhile"))?;
+        let (spec, hands_back) = match by {
+            Rewinder::Operator => {
+                check_depth(&period).map(|()| (Spec::clone(&period.spec), false))?
+            }
+            Rewinder::Rollback => self
+                .rolled_back(program, &period.spec)
+                .ok_or_else(|| Pending.because("its rollback is over"))?,
+        };
         if program.record.outcome.is_some() {
-            self.check_quota(&program.spec.app, 1, program.spec.memory_bytes)?;
+            self.check_quota(&spec.app, 1, spec.memory_bytes)?;
         }
-        // The code that has failed is about to be replaced, and must not fail again before that.
-        let hands_over = by != Rewinder::Operator && how.before.is_none() && !period.is_old_code;
-        let has_left_calls = !found.effects.is_empty() || found.unlisted_effects > 0;
-        let resumes = hands_over && !has_left_calls && !program.record.hold.is_held();
-        let is_paused = how.paused
-            || hands_over && found.may_recur
-            || found.has_timers_turn
-            || program.record.hold == Hold::Paused
-            || program.was_paused_in(&period);
+        let hold = program.hold_after_rewind(how, &period, found, hands_back);
+        let is_paused = hold.is_paused();
+        // A rollout would give it the code again, or take it further back.
+        let has_crossed_upgrade =
+            period.is_old_code || spec.predecessor != program.spec.predecessor;
+        let overrides = Overrides::all(self.last_rollout_of(program));
         let carried = Some(Box::new(found.carried.clone()));
         let rescue = Rescue { carried, ..rescue_at(found, &period, is_paused) };
         let history = history_from(&program.record.history, &period, rescue);
         let name = program.spec.name.clone();
-        let spec = period.spec.for_program(id, self.leader.random_uid(), name.clone());
+        let spec = spec.for_program(id, self.leader.random_uid(), name.clone());
 
         let (kept, fork) = self.keep_what_is_left(id, &period, found, by != Rewinder::Operator)?;
         let (request, clock) = (how.request.clone().unwrap_or_default(), self.sleep_clock());
@@ -149,7 +143,7 @@ impl Cluster {
             fork,
             turns: found.turns,
             at_ms: self.now_ms(),
-            resumes,
+            resumes: false,
             effects: found.unlisted_effects.saturating_add(found.effects.len() as u64),
             is_before_upgrade: period.is_old_code,
             alarms_in_doubt: found.alarms_in_doubt,
@@ -164,16 +158,15 @@ impl Cluster {
             (record.history, record.rewound) = (history, Some(Box::new(rewound)));
             (record.outcome, record.has_console, record.unused_since_ms) = (None, false, None);
             record.is_left_behind = false;
-            if is_paused {
-                record.hold = Hold::Paused;
-            }
+            record.hold = hold;
         });
         self.forks.add(id, &self.fleet.program(id).expect("it survives").record);
-        match by {
-            Rewinder::Operator => self.excuse_from_rollout(id),
-            Rewinder::Rollback { .. } => self.count_rewind(&spec, found.turns),
-        }
         self.replace_spec(id, Arc::new(spec));
+        match by {
+            Rewinder::Operator if has_crossed_upgrade => self.add_overrides(id, overrides),
+            Rewinder::Operator => {}
+            Rewinder::Rollback => self.count_rewind(id, found.turns),
+        }
         self.rewinds.handle_decided(id, kept);
         let left = found.turns.map(|it| format!(", and left {it} behind")).unwrap_or_default();
         self.record_event(name, format!("was rewound{left}"));
@@ -189,6 +182,27 @@ impl Cluster {
 }
 
 impl Program {
+    /// Code that `hands_back` has failed, and is about to be replaced. Nothing may reach it that could kill it again.
+    fn hold_after_rewind(
+        &self,
+        how: &Rewind,
+        period: &Period,
+        found: &Found,
+        hands_back: bool,
+    ) -> Hold {
+        if hands_back {
+            let has_left_calls = !found.effects.is_empty() || found.unlisted_effects > 0;
+            let may_repeat_call = has_left_calls && (found.may_recur || found.has_timers_turn);
+            return Hold::HandingBack {
+                stays_held: may_repeat_call || self.record.awaits_release(),
+            };
+        }
+        match how.paused || found.has_timers_turn || self.was_paused_in(period) {
+            true => Hold::Paused,
+            false => self.record.hold_to_run(),
+        }
+    }
+
     fn was_rewound_by(&self, request: &str) -> bool {
         self.record.rewound.as_ref().is_some_and(|it| it.request == request)
     }

@@ -17,10 +17,10 @@ use driftwood_protocol::plan::Plan;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Checkpoint, History, Position, Span, Spec};
 
-use super::apps::{Apps, respecify};
+use super::apps::Apps;
 use super::audit::Audit;
 use super::fleet::Program;
-use crate::records::App;
+use crate::records::Overrides;
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NoHandler, Pending};
 
@@ -43,6 +43,8 @@ pub struct Wanted {
     /// How long to wait for it to be between turns.
     pub wait_ms: u64,
     pub drop_files: bool,
+    /// What keeps rollouts from undoing it, once it is done.
+    pub overrides: Overrides,
     /// Whether a rollout wants that, and not a command that names the program.
     pub is_rollouts: bool,
 }
@@ -55,6 +57,7 @@ enum State {
         drop_files: bool,
         plan: Option<Plan>,
         tries: u32,
+        overrides: Overrides,
         is_rollouts: bool,
     },
     /// So many tries in a row have been interrupted, the last at this time.
@@ -94,16 +97,6 @@ pub enum Way {
 }
 
 impl Program {
-    /// What it would be with this revision, or with only its limits and rules.
-    pub fn spec_for(&self, app: &App, keep_code: bool) -> Result<Spec, Refusal> {
-        let spec = respecify(app, &self.spec)?;
-        if !keep_code {
-            return Ok(spec);
-        }
-        let Spec { module, edits, args, env, .. } = Spec::clone(&self.spec);
-        Ok(Spec { module, edits, args, env, ..spec })
-    }
-
     /// For a try that began at `since`. Asking again each time lets it outlast failovers and moves.
     pub fn next_upgrade_step(
         &self,
@@ -117,7 +110,7 @@ impl Program {
             return Err(cannot("it has ended"));
         }
         let (is_in_place, has_failed) =
-            (spec.has_code_of(&self.spec), self.record.outcome.is_some());
+            (spec.code() == self.spec.code(), self.record.outcome.is_some());
         match self.upgrade.as_deref().map(|it| &it.0) {
             // New limits and rules do not wait behind new code, which nobody may want any more.
             Some(State::Ordered { spec, .. }) if !is_in_place || spec.uid == self.spec.uid => {
@@ -162,7 +155,7 @@ impl Program {
 
     pub fn begin_upgrade(
         &mut self,
-        Wanted { spec, plan, wait_ms, drop_files, is_rollouts }: Wanted,
+        Wanted { spec, plan, wait_ms, drop_files, overrides, is_rollouts }: Wanted,
     ) {
         let tries = match self.upgrade.as_deref() {
             Some(Upgrade(State::Interrupted { tries, .. })) => *tries,
@@ -174,6 +167,7 @@ impl Program {
             drop_files,
             plan,
             tries,
+            overrides,
             is_rollouts,
         });
     }
@@ -229,9 +223,11 @@ impl Program {
         })
     }
 
-    pub fn ordered_spec(&self) -> Option<Arc<Spec>> {
-        let State::Ordered { spec, .. } = &self.upgrade.as_deref()?.0 else { return None };
-        Some(spec.clone())
+    pub fn ordered_spec(&self) -> Option<(Arc<Spec>, Overrides)> {
+        let State::Ordered { spec, overrides, .. } = &self.upgrade.as_deref()?.0 else {
+            return None;
+        };
+        Some((spec.clone(), *overrides))
     }
 
     /// The history of new code that `owner` has journaled up to `at`, if that is the code which was ordered.
@@ -295,6 +291,7 @@ impl Program {
         };
         // An outage of the store says nothing of the new code. The loss of the old code's incarnation may.
         let busy = match why {
+            NotUpgraded::Busy(_) if self.record.hold.is_handing_back() => None,
             NotUpgraded::Busy(why) | NotUpgraded::Interrupted(why) if !is_lost => Some(why.clone()),
             _ => None,
         };

@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::permit::Hold;
 use driftwood_protocol::refuge::Refuge;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Position, ProgramId, Spec};
 
 use super::Cluster;
+use super::apps::respecify;
 use super::fleet::Program;
 use super::upgrades::{Step, Wanted, Way};
-use crate::records::{Key, ProgramRecord};
+use crate::records::{Key, Overrides};
 use crate::view::RefusalKind::Pending;
 use crate::view::{Ending, Refusal, Upgrade};
 
@@ -27,18 +27,19 @@ impl Cluster {
     ) -> Result<(), Refusal> {
         let program = self.surviving(id)?;
         let app = self.apps.latest(&program.spec.app)?;
+        let serial = self.last_rollout_of(program);
+        let (spec, overrides) = match keep_code {
+            true => (program.spec.with_limits(app.limits()), Overrides::limits(serial)),
+            false => (respecify(app, &program.spec)?, Overrides::all(serial)),
+        };
         let wanted = Wanted {
-            spec: program.spec_for(app, keep_code)?,
+            spec,
             plan: app.manifest.upgrade.clone(),
             wait_ms: wait_ms.unwrap_or(WAIT_MS_DEFAULT),
             drop_files,
+            overrides,
             is_rollouts: false,
         };
-        // A rollout of an earlier revision would undo it.
-        let revisions = self.apps.revisions(&program.spec.app)?;
-        if revisions.rollout().is_some_and(|it| it.revision != revisions.current().number) {
-            self.excuse_from_rollout(id);
-        }
         self.advance_to(id, wanted, since)
     }
 
@@ -52,12 +53,18 @@ impl Cluster {
         let program = self.surviving(id)?;
         let way = match program.next_upgrade_step(&wanted, since, self.now)? {
             Step::Wait => return Err(Pending.because(self.describe(program))),
-            Step::Done => return Ok(()),
+            Step::Done => {
+                self.add_overrides(id, wanted.overrides);
+                return Ok(());
+            }
             Step::Refused(refusal) => {
                 self.fleet.change(id, Program::handle_refusal_told);
                 return Err(refusal);
             }
-            Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
+            Step::AwaitCommit => {
+                self.add_overrides(id, wanted.overrides);
+                return self.check_saved(&Key::Program(id));
+            }
             Step::Change(way) => way,
         };
         let spec = &mut wanted.spec;
@@ -65,7 +72,7 @@ impl Cluster {
         self.check_quota(&spec.app, 0, more_bytes)?;
         match way {
             Way::Adopt => {
-                self.adopt_spec(id, Arc::new(wanted.spec));
+                self.adopt_spec(id, Arc::new(wanted.spec), wanted.overrides);
                 return self.check_saved(&Key::Program(id));
             }
             Way::Wake => {
@@ -123,10 +130,12 @@ impl Cluster {
     /// which journals them.
     pub(super) fn settle_upgrade(&mut self, id: ProgramId, owner: Boot) {
         match self.fleet.program(id).and_then(Program::ordered_spec) {
-            Some(spec) if self.fleet.program(id).is_some_and(|it| it.spec.uid == spec.uid) => {
-                self.adopt_spec(id, spec)
+            Some((spec, overrides))
+                if self.fleet.program(id).is_some_and(|it| it.spec.uid == spec.uid) =>
+            {
+                self.adopt_spec(id, spec, overrides)
             }
-            Some(spec) => {
+            Some((spec, _)) => {
                 let why = NotUpgraded::Interrupted("its executor lost it or gave it up".into());
                 self.fleet.change(id, |it| it.handle_not_upgraded(&spec.uid, &why, true, self.now));
                 self.order(owner, Order::Abandon(id));
@@ -147,38 +156,34 @@ impl Cluster {
         let upgraded = history.and_then(|history| Some((program.ordered_spec()?, history)));
         let is_stopping = program.record.stopping;
         // The release may have been withdrawn, and its module collected, while the program was busy.
-        let upgraded = upgraded.filter(|(spec, _)| program.is_still_due(spec, &self.apps));
-        let upgraded = upgraded.filter(|(spec, _)| self.may_use_module(&spec.module));
+        let upgraded = upgraded.filter(|((spec, _), _)| program.is_still_due(spec, &self.apps));
+        let upgraded = upgraded.filter(|((spec, _), _)| self.may_use_module(&spec.module));
         let ending = if upgraded.is_some() { Ending::Upgraded } else { Ending::GivenUp };
         self.fleet.change(id, |it| it.upgrade.take_if(|_| upgraded.is_some()));
         self.close_released(owner, id, at, ending);
         self.abandon_replica(id);
         // The log has records of that epoch, which no other incarnation must take for its own.
         self.fleet.change(id, |it| it.record.epoch = it.record.epoch.next());
-        let Some((spec, history)) = upgraded else {
+        let Some(((spec, overrides), history)) = upgraded else {
             self.order(owner, Order::Abandon(id));
             return self.reassign(id, None);
         };
         self.close_history(id, None);
         let Some(Program { spec: old, record, .. }) = self.fleet.program(id) else { return };
-        let old_code = self.apps.old_code(old, record.hold == Hold::Paused);
+        let old_code = self.apps.old_code(old, record.hold.is_paused());
         if self.apps.note_upgrade(old, &spec) {
             self.unsaved.urgently(Key::App(spec.app.clone()));
         }
         self.keep_way_back(id, old_code.clone());
         self.fleet.change(id, |program| {
-            let ProgramRecord { hold, rewound, .. } = &mut program.record;
-            if *hold == Hold::Paused {
-                let resumes = rewound.as_mut().is_some_and(|it| std::mem::take(&mut it.resumes));
-                *hold = if resumes { Hold::default() } else { Hold::Held };
-            }
+            program.record.end_pause();
             let lineage = std::mem::replace(&mut program.record.history, history).latest;
             program.record.history.refuge =
                 old_code.is_some().then(|| Box::new(Refuge { lineage, old_code, age: 0 }));
         });
         let may_stay =
             !is_stopping && self.fleet.executor(owner).is_some_and(|it| it.is_eligible());
-        self.adopt_spec(id, spec);
+        self.adopt_spec(id, spec, overrides);
         if may_stay {
             self.begin_incarnation(id, owner);
         } else {
@@ -223,8 +228,9 @@ impl Cluster {
         Some(old)
     }
 
-    fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
+    fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>, overrides: Overrides) {
         let Some(old) = self.replace_spec(id, spec.clone()) else { return };
+        self.fleet.change(id, |it| it.record.overrides = it.record.overrides.and(overrides));
         let text = match spec.uid == old.uid {
             true => "has its app's latest limits and egress rules".to_owned(),
             false => format!("was upgraded to module {:.12}", spec.module.0),

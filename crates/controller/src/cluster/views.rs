@@ -189,7 +189,7 @@ impl Cluster {
             labels: saved.labels.clone(),
             state: self.state(program),
             stopping: saved.stopping && saved.outcome.is_none(),
-            held: saved.hold.is_held(),
+            held: saved.awaits_release(),
             held_in_original: saved.was_held,
             paused: saved.hold == Hold::Paused,
             executor: saved.owner().map(|boot| self.name_of(boot)),

@@ -3,9 +3,11 @@
 //! A [`Manifest`] is read with the defaults, spellings and checks of `driftwood.toml`. Those may
 //! change in any release, and must not change what a stored app means or whether it can be read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use bytes::Bytes;
+use driftwood_protocol::code::{Code, Limits};
 use driftwood_protocol::naming::JwtAuth;
 use driftwood_protocol::past::Retention;
 use driftwood_protocol::plan::Plan;
@@ -26,34 +28,32 @@ pub struct App {
 }
 
 impl App {
-    /// Whether an upgrade to this would leave `spec` as it is. It runs for each line of `ps`, and so copies nothing.
+    /// Whether an upgrade to this would leave `spec` as it is.
     pub(crate) fn specifies(&self, spec: &Spec) -> bool {
-        self.has_code_of(spec) && self.has_limits_of(spec)
+        self.has_code_of(spec) && self.limits() == spec.limits()
     }
 
-    /// As [`Spec::has_code_of`].
     pub(crate) fn has_code_of(&self, spec: &Spec) -> bool {
-        let ours = &self.manifest;
-        let is_the_apps = |(name, _): &(&String, &String)| !spec.own_env.contains(*name);
-        self.module == spec.module
-            && spec.edits.is_empty()
-            && ours.args == spec.args
-            && ours.env.iter().filter(is_the_apps).eq(spec.env.iter().filter(is_the_apps))
+        self.code_for(spec) == spec.code()
     }
 
-    /// Whether a program could go from one to the other with no hand-over.
-    pub(crate) fn has_same_code(&self, other: &Self) -> bool {
-        let (ours, theirs) = (&self.manifest, &other.manifest);
-        (&self.module, &ours.args, &ours.env) == (&other.module, &theirs.args, &theirs.env)
+    pub(crate) fn code(&self) -> Code<'_> {
+        static NO_EDITS: BTreeMap<String, Bytes> = BTreeMap::new();
+        static NO_NAMES: BTreeSet<String> = BTreeSet::new();
+        let Manifest { args, env, .. } = &self.manifest;
+        Code { module: &self.module, edits: &NO_EDITS, args, env, own_env: &NO_NAMES }
     }
 
-    /// As [`Self::has_code_of`], for all else.
-    pub(crate) fn has_limits_of(&self, spec: &Spec) -> bool {
-        let ours = &self.manifest;
-        (ours.memory_bytes, ours.file_limits) == (spec.memory_bytes, spec.file_limits)
-            && (ours.journal, ours.max_delay_ms) == (spec.journal, spec.max_delay_ms)
-            && ours.ingress.resume_ms == spec.resume_ms
-            && (&ours.egress, ours.history) == (&spec.egress, spec.history)
+    /// As this program would have it.
+    pub(crate) fn code_for<'a>(&'a self, program: &'a Spec) -> Code<'a> {
+        Code { own_env: &program.own_env, ..self.code() }
+    }
+
+    pub(crate) fn limits(&self) -> Limits<'_> {
+        let Manifest { memory_bytes, file_limits, journal, max_delay_ms, history, .. } =
+            self.manifest;
+        let (resume_ms, egress) = (self.manifest.ingress.resume_ms, &self.manifest.egress);
+        Limits { memory_bytes, file_limits, journal, max_delay_ms, resume_ms, egress, history }
     }
 }
 

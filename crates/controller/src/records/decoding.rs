@@ -104,6 +104,7 @@ fn program(value: &[u8], spec: Option<&[u8]>, vault: &Vault) -> Result<StoredPro
     migrate_rules(&mut spec.egress, stored)?;
     let mut record: ProgramRecord = decode(value)?;
     record.recover_parent(&spec.name, &spec.app);
+    record.migrate_hold();
     let FormerSpecs { former } = match record.archive.uncopied_since_ms() {
         Some(_) => decrypt(stored, vault)?,
         None => FormerSpecs::default(),

@@ -30,6 +30,7 @@ mod compression;
 mod decoding;
 mod failover;
 mod family;
+mod hold;
 mod long_sleep;
 mod receipt;
 mod reservation;
@@ -61,7 +62,7 @@ pub use self::long_sleep::{LongSleep, SleepClock};
 pub use self::receipt::Receipt;
 pub use self::reservation::{NameDigest, Reservation};
 pub use self::revisions::{Revision, Revisions};
-pub use self::rollout::Rollout;
+pub use self::rollout::{Baseline, Overrides, Rollout};
 #[cfg(test)]
 pub use self::value::at_level;
 pub use self::value::{
@@ -335,7 +336,10 @@ pub struct ProgramRecord {
     pub labels: crate::view::Labels,
     #[serde(default, skip_serializing_if = "Hold::is_default")]
     pub hold: Hold,
-    /// It has come from a backup, and was held in the original too.
+    /// It has come from a backup, and nobody has released it since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_from_backup: bool,
+    /// It was held in the original too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_held: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -382,7 +386,9 @@ pub struct ProgramRecord {
     /// The program whose rewind has made it. Level 4 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_by: Option<ProgramId>,
-    /// The id of the [`Rollout`] that leaves it alone, since an operator has changed it by hand.
+    #[serde(default, skip_serializing_if = "Overrides::is_default")]
+    pub overrides: Overrides,
+    /// Only level 4 wrote it: the id of the [`Rollout`] that leaves it alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub excused_from: Option<u64>,
 }
@@ -396,7 +402,7 @@ pub struct LastRewind {
     pub fork: String,
     pub turns: Option<driftwood_protocol::rewind::Turns>,
     pub at_ms: u64,
-    /// Whether it is paused only until a rollback has replaced its code, and need not be held after that.
+    /// Only level 4 wrote it, for a program that was paused only until a rollback had replaced its code.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub resumes: bool,
     /// How many calls it has left behind. The history lists them only until its first checkpoints.

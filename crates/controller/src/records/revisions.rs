@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 use serde::{Deserialize, Serialize};
 
 use super::compression::compress;
-use super::{App, Rollout, to_json};
+use super::rollout::FIRST_SERIAL;
+use super::{App, Baseline, Rollout, to_json};
 
 const REVISIONS_MAX: usize = 10;
 /// Compressed, as it is stored. That is within one commit, and more than ten manifests can hold.
@@ -20,9 +22,14 @@ pub struct Revisions {
     /// Where a rollback goes: the revision that the last deploy replaced, or that the last rollback went to.
     /// So a rollback that is repeated goes no further.
     back_to: Option<u64>,
-    /// From level 4 on.
+    /// The last of those that are in force. From level 4 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rollout: Option<Rollout>,
+    /// The earlier ones that it has not [replaced](Rollout::replaces), oldest first. From level 5 on, like the next.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    beneath: Vec<Rollout>,
+    #[serde(default)]
+    last_serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,18 +43,28 @@ pub struct Revision {
     /// revision had.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     upgraded_from: BTreeSet<Option<u64>>,
+    /// From level 5 on: the one that was current when it was deployed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    deployed_over: Option<u64>,
 }
 
 impl Revision {
     fn new(number: u64, deployed_at_ms: Option<u64>, app: App) -> Self {
-        Self { number, deployed_at_ms, app, upgraded_from: BTreeSet::new() }
+        Self { number, deployed_at_ms, app, upgraded_from: BTreeSet::new(), deployed_over: None }
+    }
+
+    /// The first of `all` that would give a program this spec, or else the first that has its code.
+    pub fn closest<'a>(all: impl Iterator<Item = &'a Self>, spec: &Spec) -> Option<&'a Self> {
+        let with_code = all.filter(|it| it.app.has_code_of(spec));
+        with_code.min_by_key(|it| it.app.limits() != spec.limits())
     }
 }
 
 impl Revisions {
     pub fn first(app: App, deployed_at_ms: Option<u64>) -> Self {
         let current = Revision::new(1, deployed_at_ms, app);
-        Self { current, others: Vec::new(), back_to: None, rollout: None }
+        let (others, beneath) = Default::default();
+        Self { current, others, back_to: None, rollout: None, beneath, last_serial: 0 }
     }
 
     pub fn current(&self) -> &Revision {
@@ -59,35 +76,48 @@ impl Revisions {
         self.get(self.back_to?)
     }
 
-    /// Where a rollback goes that may name its revision.
+    /// Where a rollback goes that may name its revision. That of a canary goes to what it is tried against.
     pub fn way_back(&self, to: Option<u64>) -> Option<&Revision> {
-        to.map_or(self.before(), |it| self.get(it).filter(|_| it <= self.current.number))
+        let spared = self.spared().filter(|it| it.number != self.current.number);
+        to.map_or(spared.or(self.before()), |it| self.get(it).filter(|_| it <= self.current.number))
     }
 
-    /// What the app as a whole goes by. That is not yet the current one, while that is a canary.
+    /// Set while the current revision is a canary. Level 4 tried each against the revision before.
+    pub fn baseline(&self) -> Option<Baseline> {
+        self.canary()?.baseline.or(self.back_to.map(|it| Baseline { standard: it, spared: it }))
+    }
+
+    /// What the app as a whole goes by.
     pub fn standard(&self) -> &Revision {
-        self.canary().and(self.before()).unwrap_or(&self.current)
+        self.baseline().and_then(|it| self.get(it.standard)).unwrap_or(&self.current)
+    }
+
+    fn spared(&self) -> Option<&Revision> {
+        self.get(self.baseline()?.spared)
     }
 
     /// The modules that new programs may get.
     pub fn modules_in_use(&self) -> impl Iterator<Item = &ModuleHash> {
-        let spared = self.canary().and(self.before());
-        std::iter::once(&self.current).chain(spared).map(|it| &it.app.module)
+        std::iter::once(&self.current).chain(self.spared()).map(|it| &it.app.module)
     }
 
     pub fn for_new_program(&self, id: ProgramId) -> &Revision {
-        match self.canary() {
-            Some(canary) if canary.spares(id) || canary.stopped.is_some() => self.standard(),
-            _ => &self.current,
-        }
+        let is_spared = self.canary().is_some_and(|it| it.spares(id) || it.stopped.is_some());
+        self.spared().filter(|_| is_spared).unwrap_or(&self.current)
     }
 
+    /// The last.
     pub fn rollout(&self) -> Option<&Rollout> {
         self.rollout.as_ref()
     }
 
-    pub fn rollout_mut(&mut self) -> Option<&mut Rollout> {
-        self.rollout.as_mut()
+    /// All that are in force, newest first.
+    pub fn rollouts(&self) -> impl Iterator<Item = &Rollout> {
+        self.rollout.iter().chain(self.beneath.iter().rev())
+    }
+
+    pub fn rollouts_mut(&mut self) -> impl Iterator<Item = &mut Rollout> {
+        self.rollout.iter_mut().chain(&mut self.beneath)
     }
 
     /// It is always of the current revision.
@@ -96,12 +126,20 @@ impl Revisions {
     }
 
     pub fn set_rollout(&mut self, rollout: Rollout) {
-        self.rollout = Some(rollout);
+        self.last_serial = self.last_serial.max(FIRST_SERIAL) + 1;
+        self.retain_rollouts(|it| !rollout.replaces(it));
+        self.beneath.extend(self.rollout.replace(Rollout { serial: self.last_serial, ..rollout }));
     }
 
     /// The programs that have its revision keep that.
     pub fn end_canary(&mut self) {
-        self.rollout.take_if(|it| it.is_canary());
+        self.retain_rollouts(|it| !it.is_canary());
+    }
+
+    fn retain_rollouts(&mut self, stays: impl Fn(&Rollout) -> bool) {
+        self.beneath.extend(self.rollout.take());
+        self.beneath.retain(stays);
+        self.rollout = self.beneath.pop();
     }
 
     /// Makes this revision current.
@@ -133,7 +171,31 @@ impl Revisions {
 
     /// The same, or else the first that has its code.
     pub fn with_code_of(&self, spec: &Spec) -> Option<&Revision> {
-        self.of(spec).or_else(|| self.iter().find(|it| it.app.has_code_of(spec)))
+        Revision::closest(self.iter(), spec)
+    }
+
+    /// The revision that was deployed last, or else that with this `number`, and each that it was deployed over. One
+    /// that was rolled back before the next deploy is not among them.
+    pub fn line(&self, number: Option<u64>) -> impl Iterator<Item = &Revision> {
+        let first = self.get(number.unwrap_or(self.newest_number()));
+        std::iter::successors(first, |it| self.get(it.deployed_over?))
+    }
+
+    /// Names the code that a program is about to leave.
+    pub fn old_code(&self, old: &Spec, was_paused: bool) -> Option<OldCode> {
+        let revision = Revision::closest(self.line(None).chain(self.iter()), old)?.number;
+        let (digest, predecessor) = (Some(old.code().digest()), old.predecessor.clone());
+        Some(OldCode { revision, digest, predecessor, was_paused })
+    }
+
+    /// One that has the code which this `program` has left.
+    pub fn of_old_code(&self, old: &OldCode, program: &Spec) -> Option<&Revision> {
+        let has_it = |it: &&Revision| Some(it.app.code_for(program).digest()) == old.digest;
+        self.get(old.revision).or_else(|| self.iter().find(has_it))
+    }
+
+    fn newest_number(&self) -> u64 {
+        self.iter().map(|it| it.number).fold(0, u64::max)
     }
 
     /// A program has handed its state over. Returns whether it is the first to go this way.
@@ -149,13 +211,13 @@ impl Revisions {
     pub fn origins_besides(&self, target: &Revision, left: &Revision) -> BTreeSet<Option<u64>> {
         let is_later = |it: &Revision| it.number > target.number;
         // Programs may have come to that code under an earlier number, if it has been deployed again.
-        let alike = self.iter().filter(|it| it.app.has_same_code(&left.app));
+        let alike = self.iter().filter(|it| it.app.code() == left.app.code());
         let mut unread = Vec::from_iter(alike);
         let (mut seen, mut origins) = (BTreeSet::new(), BTreeSet::new());
         while let Some(revision) = unread.pop() {
             for from in revision.upgraded_from.iter().filter(|it| seen.insert(**it)) {
                 match from.and_then(|it| self.get(it)) {
-                    Some(it) if it.app.has_same_code(&target.app) => {}
+                    Some(it) if it.app.code() == target.app.code() => {}
                     Some(it) if is_later(it) => unread.push(it),
                     other => _ = origins.insert(other.map(|it| it.number)),
                 }
@@ -164,26 +226,40 @@ impl Revisions {
         origins
     }
 
-    /// It replaces a canary, and not the revision that the canary was tried against.
-    pub fn deploy(&mut self, app: App, at_ms: u64, keeps_way_back: bool) {
-        let number = self.iter().map(|it| it.number).fold(0, u64::max) + 1;
+    /// It ends a canary. The revisions that are `needed` are the last to make room.
+    pub fn deploy(&mut self, app: App, at_ms: u64, keeps_way_back: bool, needed: &BTreeSet<u64>) {
+        let newest = self.newest_number();
         if !keeps_way_back {
-            self.back_to = Some(self.standard().number);
+            self.back_to = Some(self.spared().unwrap_or(&self.current).number);
         }
         self.end_canary();
-        self.make_current(Revision::new(number, Some(at_ms), app));
-        while (self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX)
-            && !self.others.is_empty()
-        {
-            let needed = [self.back_to, self.rollout().map(|it| it.revision)];
-            let oldest = self.others.iter().position(|it| !needed.contains(&Some(it.number)));
-            self.others.remove(oldest.unwrap_or(0));
+        self.rollouts_mut().for_each(|it| _ = it.newest_revision.get_or_insert(newest));
+        let deployed_over = Some(self.current.number);
+        self.make_current(Revision {
+            deployed_over,
+            ..Revision::new(newest + 1, Some(at_ms), app)
+        });
+        while self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX {
+            let need = |it: &u64| {
+                let is_target = self.rollouts().any(|rollout| rollout.revision == *it);
+                (self.back_to == Some(*it), needed.contains(it), is_target)
+            };
+            let Some(spare) = self.others.iter().map(|it| it.number).min_by_key(need) else {
+                break;
+            };
+            self.retain(|it| it.number != spare);
         }
     }
 
     /// Drops those with this module, except the current one.
     pub fn forget(&mut self, module: &ModuleHash) {
-        self.others.retain(|it| it.app.module != *module);
+        self.retain(|it| it.app.module != *module);
+    }
+
+    fn retain(&mut self, stays: impl Fn(&Revision) -> bool) {
+        self.others.retain(stays);
+        let kept = BTreeSet::from_iter(self.iter().map(|it| it.number));
+        self.retain_rollouts(|it| kept.contains(&it.revision));
     }
 
     fn make_current(&mut self, revision: Revision) {

@@ -24,6 +24,9 @@ pub struct UpgradeApp {
 pub struct Promote {
     /// Whether to go ahead even if the canary has failed.
     pub force: bool,
+    /// The revision that the caller has seen as the canary. It is refused if another has been deployed since.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 /// The body of `POST /v1/apps/NAME/rollback`.
@@ -191,6 +194,8 @@ pub enum Hitch {
     Paused,
     /// It has the revision, and is held, since it might repeat a call that a rollback has left behind.
     Held,
+    /// It has come from a backup, and takes the revision once it is released.
+    FromBackup,
     /// It has refused the revision, or has ended on it.
     Failed,
 }

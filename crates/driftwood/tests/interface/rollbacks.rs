@@ -4,6 +4,7 @@ use anyhow::Result;
 use driftwood_lab::{guest, wait};
 use serde_json::json;
 
+use crate::alarms::now_ms;
 use crate::egress::{answer, request, server};
 use crate::long_sleep;
 use crate::rewinds::{json_of, visit};
@@ -52,6 +53,70 @@ fn a_rollback_brings_back_programs_that_a_message_or_a_timer_has_killed_at_their
         assert_eq!([user.ask("count")?, user.ask("env CODE")?], ["2", ""]);
         assert_eq!(json_of(&cluster, &["inspect", &program.name])?["held"], false);
     }
+    Ok(())
+}
+
+#[test]
+fn code_that_a_rollback_removes_gets_neither_a_due_alarm_nor_a_user_who_keeps_trying() -> Result<()>
+{
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    deploy(&cluster, "env.FATAL = 'yes'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    let due_ms = now_ms() + 2_000;
+    _ = user.ask(&format!("alarms 1 {due_ms} 0")).and_then(|_| user.send("count"));
+    await_state(&cluster, "a", "failed")?;
+    // On a slow machine the alarm is what has killed it, and goes with that turn.
+    let is_alarm_pending = !cluster.cli(&["logs", "a"])?.contains("rang");
+    wait::until("the alarm to be due", || Ok(now_ms() > due_ms))?;
+
+    let count = || Ok(User::connect(&program, "anchor-0").and_then(|mut it| it.ask("count")).ok());
+    let report = std::thread::scope(|scope| {
+        let retrying = scope.spawn(|| wait::for_value("an answer", wait::TIMEOUT, count));
+        let report = json_of(&cluster, &["rollback", "probe", "--keep-state"]);
+        retrying.join().expect("it does not panic").and(report)
+    })?;
+    assert_eq!([&report["up_to_date"], &report["rewound"]], [1, 1]);
+    wait::until("the alarm", || {
+        Ok(!is_alarm_pending || cluster.cli(&["logs", "a"])?.contains("rang"))
+    })?;
+    assert_eq!(count()?, Some((3 + u8::from(is_alarm_pending)).to_string()));
+    Ok(())
+}
+
+#[test]
+fn a_program_whose_state_the_old_code_refuses_turns_its_users_away_and_can_still_be_rewound()
+-> Result<()> {
+    let cluster = cluster("env.STATE = 'refuses'")?;
+    cluster.start("probe", "a", &[])?;
+    assert_eq!(visit(&cluster, "a")?.ask("count")?, "1");
+    deploy(&cluster, "env.FATAL = 'yes'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    visit(&cluster, "a")?.send("count")?;
+    await_state(&cluster, "a", "failed")?;
+
+    assert!(refusal(&cluster, &["rollback", "probe", "--keep-state"]).contains("--rewind"));
+    await_state(&cluster, "a", "failed")?;
+    assert!(visit(&cluster, "a").is_err());
+    cluster.cli(&["rollback", "probe", "--rewind"])?;
+    assert_eq!(visit(&cluster, "a")?.ask("count")?, "2");
+    Ok(())
+}
+
+#[test]
+fn a_call_that_new_code_makes_as_it_takes_over_does_not_pause_the_old_code() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'");
+    let cluster = cluster(&rule)?;
+    cluster.start("probe", "a", &[])?;
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    answer(request(&listener)?.0)?;
+    await_state(&cluster, "a", "failed")?;
+    cluster.cli(&["rollback", "probe", "--rewind"])?;
+    assert_eq!(json_of(&cluster, &["inspect", "a"])?["held"], false);
     Ok(())
 }
 

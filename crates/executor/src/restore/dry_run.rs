@@ -62,7 +62,7 @@ impl Restorer {
             outcome => steps.obstacles.extend(outcome.err()),
         }
         let mut findings = steps.conclude(order.plan.as_ref());
-        if order.successor.has_code_of(&order.spec) {
+        if order.successor.code() == order.spec.code() {
             findings.verdict = Verdict::UpToDate;
         }
         Ok(Box::new(findings))

@@ -356,7 +356,7 @@ fn aim_of(review: &Review, end: &Sighting, periods: &[Period]) -> Result<Aim, No
                 "its last turn, {}, has had several inputs, and some may have been answered",
                 turn.number
             )),
-            Some(turn) if turn.cause == Cause::Start => {
+            Some(turn) if turn.cause == Cause::Start && turn.calls == 0 => {
                 refuse("it has never got past its start".into())
             }
             Some(turn) => Ok(Aim::Turn(turn.number)),
@@ -402,7 +402,10 @@ fn outcome(aim: Aim, reaches_end: bool, seen: &Sighting, end: &Sighting) -> Foun
         _ => TurnNumber(end.carried.last_turn.saturating_add(1)),
     };
     let last = end.turns.last().map(|(turn, _)| turn.number).filter(|last| *last >= first);
-    let cause = seen.sought.or(end.sought).map(|(turn, _)| turn.cause);
+    let sought = seen.sought.or(end.sought).map(|(turn, _)| turn);
+    let cause = sought.map(|it| it.cause);
+    // Like a timer's turn, what new code has begun as it took over goes on by itself.
+    let is_takeover = sought.is_some_and(|it| it.cause == Cause::Start && it.calls > 0);
     let mut carried = if reaches_end { &seen.carried } else { &end.carried }.clone();
     // Earlier levels noted no firings, and none may happen twice.
     if !reaches_end && seen.unmarked.is_some() {
@@ -412,7 +415,9 @@ fn outcome(aim: Aim, reaches_end: bool, seen: &Sighting, end: &Sighting) -> Foun
         reaches_end,
         turns: last.map(|last| Turns { first, last }),
         is_unfinished: end.is_unfinished || end.rested_after < end.chunks,
-        has_timers_turn: end.unmarked.is_some() || end.carried.last_timers_turn >= first.0,
+        has_timers_turn: is_takeover
+            || end.unmarked.is_some()
+            || end.carried.last_timers_turn >= first.0,
         may_recur: cause == Some(Cause::Stream),
         effects: seen.effects.clone(),
         unlisted_effects: seen.unlisted_effects,

@@ -35,6 +35,8 @@ pub(super) struct Watch {
     woke_at_steps: u64,
     /// Whether something other than a timer may have woken it.
     has_news: bool,
+    /// Whether new code has made a call as it took over, which has yet to begin a turn.
+    is_starting: bool,
     /// How often it had written to users by then.
     writes_to_users: u64,
     /// The last turn, as the embedder knows it.
@@ -51,6 +53,7 @@ impl Watch {
             woke_at_ms: None,
             woke_at_steps: 0,
             has_news: false,
+            is_starting: false,
             writes_to_users,
             told: None,
             old_timer_at: Some(0),
@@ -80,6 +83,12 @@ impl Recorder {
         if self.state.host.turns.rested_at.is_none() {
             self.mark(Mark::Rest { calls: self.state.calls });
         }
+        // Only a trial lets a guest wait outside a turn with an effect open.
+        let host = &self.state.host;
+        let is_starting = host.spec().predecessor.is_some()
+            && self.may_begin_turn()
+            && host.net.streams.has_open_effect();
+        self.watch().into_iter().for_each(|it| it.is_starting = is_starting);
     }
 
     /// This record is about to be admitted.
@@ -189,7 +198,7 @@ impl Recorder {
             || streams.has_open_effect()
         {
             let cause = match has_news {
-                _ if calls == 0 => Cause::Start,
+                _ if calls == 0 || live.turns.is_starting => Cause::Start,
                 true => Cause::Stream,
                 false => Cause::Timer,
             };

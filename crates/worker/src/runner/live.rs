@@ -32,6 +32,8 @@ pub struct Live {
     phase: Phase,
     /// A hold or a release that the program has not been told of.
     hold: Option<Hold>,
+    /// Whether it runs only to give its state, so that all its users' input is for the next code.
+    is_handing_back: bool,
     capture: Option<Capture>,
     handover: Option<Box<Handover>>,
     /// Input that waits for a deferred capture: the guest could not look at it before its next host
@@ -66,6 +68,7 @@ impl Live {
             agreed: BTreeSet::new(),
             phase: Phase::Replayed,
             hold: None,
+            is_handing_back: false,
             capture: None,
             handover: None,
             withheld: Vec::new(),
@@ -113,7 +116,7 @@ impl Live {
             Command::GoLive { stopped_at, is_from_backup } => {
                 program.go_live(world, stopped_at);
                 // A paused program has sent nothing since, and a broken connection may be fatal to it.
-                if is_from_backup && self.hold != Some(Hold::Paused) {
+                if is_from_backup && !self.hold.as_ref().is_some_and(Hold::is_paused) {
                     program.doubt_unsent();
                 }
                 self.phase = Phase::Runnable;
@@ -121,7 +124,8 @@ impl Live {
                 outbox.events.extend(program.take_turn().map(Event::Turn));
             }
             Command::Hold(hold) => {
-                program.set_paused(hold == Hold::Paused);
+                program.set_paused(hold.is_paused());
+                self.is_handing_back = hold.is_handing_back();
                 self.hold = Some(hold);
             }
             Command::Admission(asking) => self.entrance.set_asking(asking, program),
@@ -413,8 +417,8 @@ impl Live {
     fn must_wait(&self, stream: StreamId, frame: &Frame) -> bool {
         let is_from_user =
             matches!(stream.serial, Serial::Ingress(_)) && !matches!(frame, Frame::Ack(_));
-        self.is_withholding()
-            || is_from_user && self.handover.as_ref().is_some_and(|it| it.is_asking())
+        let is_asking = self.handover.as_ref().is_some_and(|it| it.is_asking());
+        self.is_withholding() || is_from_user && (is_asking || self.is_handing_back)
     }
 
     /// Delivers whatever need wait no longer.

@@ -81,7 +81,7 @@ impl Program {
 
     /// The most that it may take, now or after the upgrade that has been ordered.
     pub fn memory_limit_bytes(&self) -> u64 {
-        self.spec.memory_bytes.max(self.ordered_spec().map_or(0, |it| it.memory_bytes))
+        self.spec.memory_bytes.max(self.ordered_spec().map_or(0, |(it, _)| it.memory_bytes))
     }
 
     pub(super) fn standing(&self) -> Standing {

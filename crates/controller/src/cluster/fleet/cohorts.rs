@@ -17,6 +17,7 @@ use crate::records::to_json;
 pub enum Health {
     Well,
     Paused,
+    HandingBack,
     Failed,
 }
 
@@ -27,7 +28,7 @@ pub type Entry = Option<(Arc<Spec>, Health)>;
 pub struct Cohort {
     /// That of some program which is or was a member.
     pub spec: Arc<Spec>,
-    members: [BTreeSet<ProgramId>; 3],
+    members: [BTreeSet<ProgramId>; 4],
 }
 
 impl Cohort {
@@ -41,7 +42,7 @@ impl Cohort {
 
     /// How many have not failed.
     pub fn living(&self) -> usize {
-        self.those(Health::Well).len() + self.those(Health::Paused).len()
+        self.members.iter().map(BTreeSet::len).sum::<usize>() - self.those(Health::Failed).len()
     }
 }
 
@@ -63,6 +64,7 @@ impl Program {
         (self.needs_module() && !record.stopping && !self.removed && !is_kept).then_some(match () {
             () if record.outcome.is_some() => Health::Failed,
             () if record.hold == Hold::Paused => Health::Paused,
+            () if record.hold.is_handing_back() => Health::HandingBack,
             () => Health::Well,
         })
     }
@@ -104,28 +106,7 @@ impl Cohorts {
 }
 
 fn digest(spec: &Spec) -> u128 {
-    let Spec {
-        id: _,
-        uid: _,
-        name: _,
-        app: _,
-        predecessor: _,
-        module,
-        args,
-        env,
-        own_env,
-        edits,
-        memory_bytes,
-        file_limits,
-        journal,
-        max_delay_ms,
-        resume_ms,
-        egress,
-        history,
-    } = spec;
-    let env = Vec::from_iter(env.iter().filter(|(name, _)| !own_env.contains(*name)));
-    let limits = (memory_bytes, file_limits, journal, max_delay_ms, resume_ms, egress, history);
-    xxh3_128(&to_json(&(module, args, env, own_env, edits.is_empty(), limits)))
+    xxh3_128(&to_json(&(spec.code(), &spec.own_env, spec.limits())))
 }
 
 impl Fleet {

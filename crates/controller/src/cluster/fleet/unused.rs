@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{ProgramId, Spec};
 
 use super::{Fleet, Program};
@@ -29,7 +28,7 @@ impl Program {
         match self.long_sleep() {
             _ if self.removed => None,
             // Its timers are hidden, and it waits for an operator as a failed program does.
-            Some(_) if self.record.hold == Hold::Paused => None,
+            Some(_) if self.record.hold.is_paused() => None,
             Some(_) => Some((Unused::Idle, since_ms?)),
             // Level 1 kept no such time, and its programs ended before the cluster's clock began.
             None => (!self.needs_module() && self.has_ended())

@@ -1,11 +1,23 @@
-//! What a rollout asks of one program. It follows from saved records alone, so every leader finds the same.
+//! Which spec a program should have, and its next step there. It follows from saved records alone, so every leader
+//! finds the same.
+//!
+//! ```text
+//!   the program's own overrides     `upgrade NAME`, `rewind`, `retry`
+//!   a canary, for its share         `deploy --canary`
+//!   limits and rules for all        `upgrade --app --keep-code`
+//!   the standing target             `upgrade --app`, `promote`, `rollback`
+//! ```
+//!
+//! Each lies over those below it, and ends none of them.
 
 use driftwood_protocol::Spec;
+use driftwood_protocol::code::Limits;
 
+use super::way_back::WayBack;
+use crate::cluster::apps::respecify;
 use crate::cluster::fleet::{Health, Program};
-use crate::cluster::rewinding::Rewinder;
-use crate::records::{Revision, Revisions, Rollout};
-use crate::view::RolloutKind;
+use crate::records::{Overrides, Revision, Revisions, Rollout};
+use crate::view::{Refusal, RolloutKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Due {
@@ -14,11 +26,13 @@ pub enum Due {
     /// It has failed, and so cannot give its state. It gets the limits and rules, in case it is retried.
     LimitsOfFailed,
     Limits,
-    /// It goes back to just before the turn in which it failed, and then hands its state over.
+    /// It goes back to just before the turn in which it failed. If its code is to go, it then only hands its state over.
     RewindFailure,
     /// It goes back to the moment of its upgrade.
     RewindUpgrade,
-    /// It would have to, and cannot.
+    /// It has come from a backup, and nothing is done to it until it is released.
+    AfterRelease,
+    /// It would have to go back, and cannot.
     Impossible(&'static str),
 }
 
@@ -28,20 +42,52 @@ pub struct Aim<'a> {
     pub rollout: &'a Rollout,
     pub target: &'a Revision,
     pub revisions: &'a Revisions,
+    /// The same, unless a later rollout of limits and rules lies over it.
+    limits_from: (&'a Rollout, &'a Revision),
+}
+
+/// The rollout that acts on a program next, and what that does.
+pub fn next_step<'a>(revisions: &'a Revisions, program: &Program) -> Option<(Aim<'a>, Due)> {
+    let health = program.health()?;
+    let is_in_canary = Aim::all(revisions).any(|it| {
+        let is_open = it.rollout.stopped.is_none() || it.is_met_by(&program.spec);
+        it.rollout.is_canary() && it.covers(program) && is_open
+    });
+    let may_act = |it: &Aim| match health {
+        Health::HandingBack => it.rollout.is_rollback(),
+        _ => !is_in_canary || it.rollout.is_canary() || it.rollout.is_rollback(),
+    };
+    let aims = Aim::all(revisions).filter(|it| it.covers(program)).filter(may_act);
+    let steps = aims.map(|it| (it, it.asks_of(program, health))).filter(|it| it.1 != Due::Nothing);
+    // A canary waits for a rollback, or it would be given the state that the bad code has spoilt.
+    let (aim, due) = steps.min_by_key(|(aim, due)| {
+        let is_stuck = aim.rollout.stopped.is_some() || matches!(due, Due::Impossible(_));
+        (is_stuck, aim.rollout.is_canary())
+    })?;
+    Some((aim, if program.record.is_from_backup { Due::AfterRelease } else { due }))
 }
 
 impl<'a> Aim<'a> {
-    pub fn of(revisions: &'a Revisions) -> Option<Self> {
-        let rollout = revisions.rollout()?;
-        Some(Self { rollout, target: revisions.get(rollout.revision)?, revisions })
+    pub fn new(revisions: &'a Revisions, rollout: &'a Rollout, target: &'a Revision) -> Self {
+        Self { rollout, target, revisions, limits_from: (rollout, target) }
+    }
+
+    /// Those that are in force, newest first.
+    pub fn all(revisions: &'a Revisions) -> impl Iterator<Item = Self> {
+        let known = revisions.rollouts().filter_map(|it| Some((it, revisions.get(it.revision)?)));
+        known.scan(None, move |later_limits, own @ (rollout, target)| {
+            let limits_from = later_limits.unwrap_or(own);
+            if rollout.kind == RolloutKind::KeepCode && rollout.stopped.is_none() {
+                *later_limits = Some(limits_from);
+            }
+            Some(Self { limits_from, ..Self::new(revisions, rollout, target) })
+        })
     }
 
     /// Whether a program with this spec has all that the rollout gives.
     pub fn is_met_by(self, spec: &Spec) -> bool {
-        match self.rollout.kind {
-            RolloutKind::KeepCode => self.target.app.has_limits_of(spec),
-            _ => self.target.app.specifies(spec),
-        }
+        (self.rollout.kind == RolloutKind::KeepCode || self.target.app.has_code_of(spec))
+            && self.limits_from.1.app.limits() == spec.limits()
     }
 
     /// Whether anything can be due of a program with this spec.
@@ -52,54 +98,131 @@ impl<'a> Aim<'a> {
 
     /// The revision whose code a rollback takes from a program with this spec, if it does.
     pub fn left_by(self, spec: &Spec) -> Option<&'a Revision> {
-        let left = self.revisions.with_code_of(spec).filter(|it| it.number > self.target.number);
-        left.filter(|_| self.rollout.is_rollback() && !self.target.app.has_code_of(spec))
+        let known = self.revisions.iter().filter(|it| self.rollout.knows(it.number));
+        let left = Revision::closest(known, spec).filter(|it| self.withdraws(it));
+        left.filter(|_| !self.target.app.has_code_of(spec))
     }
 
+    /// Nothing, unless this is the rollout that acts on the program next.
     pub fn due_of(self, program: &Program) -> Due {
-        let (rollout, spec) = (self.rollout, &*program.spec);
-        let is_its = spec.id < rollout.programs_before && !rollout.spares(spec.id);
-        let Some(health) = program.health().filter(|_| is_its) else { return Due::Nothing };
-        let is_excused = program.record.excused_from == Some(rollout.id);
-        match rollout.kind {
-            RolloutKind::Rollback { from, rewinds: true } if self.must_rewind(program, from) => {
-                match self.left_by(spec).filter(|_| spec.predecessor.is_none()) {
-                    _ if is_excused => {
-                        Due::Impossible("it was changed by hand, or refused a rewind")
-                    }
-                    None => Due::RewindUpgrade,
-                    Some(left) if left.app.manifest.upgrade.is_some() => handing_back(health),
-                    Some(_) => Due::Impossible(
-                        "it has never had the old code, so only `--keep-state` can take it there",
-                    ),
-                }
-            }
-            _ if is_excused || self.is_met_by(spec) => Due::Nothing,
-            RolloutKind::Rollback { .. } if self.left_by(spec).is_some() => handing_back(health),
-            RolloutKind::Rollback { .. } if self.target.app.has_code_of(spec) => Due::Limits,
-            RolloutKind::Rollback { .. } => Due::Nothing,
-            RolloutKind::Canary { .. } if health == Health::Failed => Due::Nothing,
-            _ if health == Health::Failed => Due::LimitsOfFailed,
-            RolloutKind::KeepCode => Due::Limits,
-            RolloutKind::Upgrade | RolloutKind::Canary { .. } => Due::Upgrade,
+        let step = next_step(self.revisions, program);
+        step.filter(|it| it.0.rollout.serial == self.rollout.serial).map_or(Due::Nothing, |it| it.1)
+    }
+
+    /// What the program is to become, with the rollout's code or with its own.
+    pub fn spec_for(self, program: &Program, takes_code: bool) -> Result<Spec, Refusal> {
+        let limits = self.limits_for(program);
+        Ok(match takes_code {
+            true => respecify(&self.target.app, &program.spec)?.with_limits(limits),
+            false => program.spec.with_limits(limits),
+        })
+    }
+
+    /// What a rollback makes of a program that it rewinds to a moment at which that was `then`.
+    pub fn spec_after_rewind(self, program: &Program, then: &Spec) -> Spec {
+        let limits = self.limits_for(program);
+        // That code only gives its state, for which it needs all the memory that it has had.
+        if self.left_by(then).is_some() {
+            let memory_bytes = then.memory_bytes.max(limits.memory_bytes);
+            return Spec { memory_bytes, ..then.clone() };
+        }
+        let has_later_limits = self.limits_from.0.serial != self.rollout.serial;
+        let mut earlier = self.revisions.iter().filter(|it| it.number <= self.target.number);
+        match earlier.find(|it| it.app.has_code_of(then)).filter(|_| !has_later_limits) {
+            Some(own) if !self.target.app.has_code_of(then) => then.with_limits(own.app.limits()),
+            _ => then.with_limits(limits),
         }
     }
 
-    /// A program may have the old code already, from a rollback that kept the state which `from` had spoilt.
-    fn must_rewind(self, program: &Program, from: u64) -> bool {
-        let (spec, mut hand_overs) = (&program.spec, program.record.archive.hand_overs());
-        let has_come_back = hand_overs.next().is_some_and(|(uid, code)| {
-            spec.predecessor.as_ref() == Some(uid) && code.is_some_and(|it| it.revision == from)
-        });
-        let by = Rewinder::Rollback { to: self.target.number };
-        self.left_by(spec).is_some()
-            || has_come_back
-                && from > self.target.number
-                && self.target.app.has_code_of(spec)
-                && hand_overs.any(|it| by.may_end_on(it.1))
+    /// What keeps the rollouts beneath this one from undoing its step.
+    pub fn overrides(self, takes_code: bool) -> Overrides {
+        let beneath = self.revisions.rollouts().find(|it| it.serial < self.rollout.serial);
+        let serial = beneath.map_or(0, |it| it.serial);
+        if takes_code { Overrides::all(serial) } else { Overrides::limits(serial) }
+    }
+
+    fn covers(self, program: &Program) -> bool {
+        program.id() < self.rollout.programs_before && !self.rollout.spares(program.id())
+    }
+
+    fn withdraws(self, revision: &Revision) -> bool {
+        self.rollout.is_rollback()
+            && revision.number > self.target.number
+            && self.rollout.knows(revision.number)
+    }
+
+    fn limits_for<'p>(self, program: &'p Program) -> Limits<'p>
+    where
+        'a: 'p,
+    {
+        let (rollout, revision) = self.limits_from;
+        let (own, limits) = (program.overrides_of(rollout), revision.app.limits());
+        if own.limits >= rollout.serial {
+            program.spec.limits()
+        } else if own.memory >= rollout.serial {
+            Limits { memory_bytes: limits.memory_bytes.max(program.spec.memory_bytes), ..limits }
+        } else {
+            limits
+        }
+    }
+
+    /// As if it were the only rollout.
+    fn asks_of(self, program: &Program, health: Health) -> Due {
+        let has_own_code = program.overrides_of(self.rollout).code >= self.rollout.serial;
+        let lacks_limits = self.limits_for(program) != program.spec.limits();
+        let lacks_code = self.rollout.kind != RolloutKind::KeepCode
+            && !has_own_code
+            && !self.target.app.has_code_of(&program.spec);
+        match self.rollout.kind {
+            RolloutKind::Rollback { rewinds, .. } => match self.takes_code_back(program, rewinds) {
+                Some(_) if has_own_code => {
+                    Due::Impossible("it was changed by hand, or has refused this rollback")
+                }
+                Some(Due::Upgrade) if health == Health::Failed => Due::RewindFailure,
+                Some(due) => due,
+                None if !lacks_limits || !self.takes_limits_back(&program.spec) => Due::Nothing,
+                None if health == Health::Failed => Due::RewindFailure,
+                None => Due::Limits,
+            },
+            _ if !lacks_code && !lacks_limits => Due::Nothing,
+            RolloutKind::Canary { .. } if health == Health::Failed => Due::Nothing,
+            _ if health == Health::Failed => Due::LimitsOfFailed,
+            _ if lacks_code => Due::Upgrade,
+            _ => Due::Limits,
+        }
+    }
+
+    fn takes_code_back(self, program: &Program, rewinds: bool) -> Option<Due> {
+        let left = self.left_by(&program.spec);
+        if !rewinds {
+            return left.map(|_| Due::Upgrade);
+        }
+        Some(match self.way_back(program) {
+            WayBack::Here => return None,
+            WayBack::HandOver(_) => Due::RewindUpgrade,
+            WayBack::Lost => Due::Impossible("what it was before its upgrade is not kept"),
+            WayBack::Never if left.is_some_and(|it| it.app.manifest.upgrade.is_some()) => {
+                Due::Upgrade
+            }
+            WayBack::Never => Due::Impossible(
+                "it has never had the old code, so only `--keep-state` can take it there",
+            ),
+        })
+    }
+
+    /// A program that is older than the target keeps its limits, unless a withdrawn revision has given it those.
+    fn takes_limits_back(self, spec: &Spec) -> bool {
+        let has_its_limits = |it: &Revision| it.app.limits() == spec.limits();
+        let is_as_deployed = |it: &Revision| it.app.specifies(spec);
+        self.target.app.has_code_of(spec)
+            || !self.revisions.iter().any(is_as_deployed)
+                && self.revisions.iter().any(|it| self.withdraws(it) && has_its_limits(it))
     }
 }
 
-fn handing_back(health: Health) -> Due {
-    if health == Health::Failed { Due::RewindFailure } else { Due::Upgrade }
+impl Program {
+    fn overrides_of(&self, rollout: &Rollout) -> Overrides {
+        let was_excused = self.record.excused_from == Some(rollout.id);
+        self.record.overrides.and(Overrides::all(if was_excused { rollout.serial } else { 0 }))
+    }
 }

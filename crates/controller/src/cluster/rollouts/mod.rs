@@ -10,28 +10,30 @@
 mod comparison;
 mod driving;
 mod due;
+mod handing_back;
 mod pace;
 mod probation;
 mod roll;
+mod rolls;
 mod views;
 mod waiting;
+mod way_back;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use driftwood_protocol::ProgramId;
+use driftwood_protocol::{ProgramId, Spec};
 use rand::Rng;
 
 use self::comparison::Comparison;
-use self::due::Aim;
-use self::roll::Roll;
+use self::due::{Aim, next_step};
+pub use self::rolls::Rolls;
+use self::way_back::WayBack;
 use super::Cluster;
+use super::fleet::Program;
 use super::goals::Goal;
-use crate::records::{Key, Revision, Revisions, Rollout};
+use crate::records::{Baseline, Key, Overrides, Revision, Revisions, Rollout};
 use crate::view::RefusalKind::{Conflict, Invalid};
 use crate::view::{Promote, Refusal, Rollback, RolloutKind, Share, Stop, UpgradeApp};
-
-/// By app, for each rollout that has been saved.
-pub type Rolls = BTreeMap<String, Roll>;
 
 /// A command that says which revision an app's programs should run.
 #[derive(Clone, Debug)]
@@ -54,7 +56,7 @@ impl Cluster {
     ) -> Result<Goal, Refusal> {
         let id = call.unwrap_or_else(|| self.leader.rng.random());
         let mut revisions = self.apps.revisions(&app)?.clone();
-        if revisions.rollout().is_some_and(|it| it.id == id) {
+        if revisions.rollouts().any(|it| it.id == id) {
             return Ok(Goal::Deployed(app));
         }
         let current = revisions.current().number;
@@ -73,7 +75,14 @@ impl Cluster {
                 let kind = if keep_code { RolloutKind::KeepCode } else { RolloutKind::Upgrade };
                 Rollout { kind, at_once, drop_files, ..to_all }
             }
-            Steer::Promote(Promote { force }) => match revisions.rollout() {
+            Steer::Promote(Promote { revision: Some(seen), .. }) if seen != current => {
+                return Err(Conflict
+                    .because(format!("revision {seen} is not the canary of `{app}`"))
+                    .help(format!(
+                        "revision {current} is current; see `driftwood history {app}`"
+                    )));
+            }
+            Steer::Promote(Promote { force, .. }) => match revisions.rollout() {
                 Some(it) if it.is_canary() && force => to_all,
                 Some(it) if it.is_canary() => {
                     self.check_canary(&app, &revisions).map(|()| to_all)?
@@ -105,43 +114,71 @@ impl Cluster {
 
     /// Makes the current revision a canary, or changes the share of the one that it is. There is nothing to try it
     /// against if the app has no other, or if all its programs have been told to take it.
-    pub(super) fn make_canary(&mut self, revisions: &mut Revisions, share: Share) {
+    pub(super) fn make_canary(
+        &mut self,
+        revisions: &mut Revisions,
+        share: Share,
+        baseline: Baseline,
+    ) {
         let (number, kind) = (revisions.current().number, RolloutKind::Canary { share });
         let mut rollout =
             Rollout::new(self.leader.rng.random(), number, kind, self.fleet.next_id());
-        match revisions.rollout().filter(|it| it.revision == number) {
+        rollout.baseline = Some(baseline);
+        match revisions
+            .rollouts()
+            .find(|it| it.revision == number && it.kind != RolloutKind::KeepCode)
+        {
             _ if revisions.before().is_none_or(|it| it.number == number) => return,
             Some(it) if it.kind == kind && it.stopped != Some(Stop::FailedInARow) => return,
             Some(it) if it.is_canary() => {
                 rollout.failures = it.failures;
                 rollout.stopped = it.stopped.filter(|it| *it == Stop::FailsMoreOften);
             }
-            Some(it) if it.kind != RolloutKind::KeepCode => return,
-            _ => {}
+            Some(_) => return,
+            None => {}
         }
         let app = revisions.current().app.manifest.name.clone();
         self.record_event(app, format!("is trying revision {number} on {share} of its programs"));
         revisions.set_rollout(rollout);
     }
 
-    /// The operator has given this program another spec, which stays until the app's next rollout.
-    pub(super) fn excuse_from_rollout(&mut self, id: ProgramId) {
-        let Some(program) = self.fleet.program(id) else { return };
-        let app = program.spec.app.clone();
-        let rollout = self.apps.revisions(&app).ok().and_then(|it| Some(it.rollout()?.id));
-        if rollout.is_some() && rollout != program.record.excused_from {
-            self.fleet.change(id, |it| it.record.excused_from = rollout);
+    /// The serial that an override needs, to hold against all of the program's rollouts so far.
+    pub(super) fn last_rollout_of(&self, program: &Program) -> u64 {
+        let revisions = self.apps.revisions(&program.spec.app).ok();
+        revisions.and_then(Revisions::rollout).map_or(0, |it| it.serial)
+    }
+
+    pub(super) fn add_overrides(&mut self, id: ProgramId, more: Overrides) {
+        let Some(old) = self.fleet.program(id).map(|it| it.record.overrides) else { return };
+        if old.and(more) != old {
+            self.fleet.change(id, |it| it.record.overrides = old.and(more));
             self.unsaved.urgently(Key::Program(id));
             self.sort_in_roll(id);
         }
     }
 
-    fn aim(&self, app: &str) -> Option<Aim<'_>> {
-        Aim::of(self.apps.revisions(app).ok()?)
+    /// The `uid` of the code to whose hand-over a rollback rewinds the program.
+    pub(super) fn rollbacks_hand_over(&self, program: &Program) -> Option<String> {
+        let WayBack::HandOver(uid) = self.rollback_of(program)?.way_back(program) else {
+            return None;
+        };
+        Some(uid.clone())
+    }
+
+    /// What a rollback makes of a program that it rewinds to a moment at which that was `then`, and whether that code
+    /// is to go.
+    pub(super) fn rolled_back(&self, program: &Program, then: &Spec) -> Option<(Spec, bool)> {
+        let aim = self.rollback_of(program)?;
+        Some((aim.spec_after_rewind(program, then), aim.left_by(then).is_some()))
+    }
+
+    fn rollback_of(&self, program: &Program) -> Option<Aim<'_>> {
+        let (aim, _) = next_step(self.apps.revisions(&program.spec.app).ok()?, program)?;
+        aim.rollout.is_rollback().then_some(aim)
     }
 
     fn check_canary(&self, app: &str, revisions: &Revisions) -> Result<(), Refusal> {
-        let Some(aim) = Aim::of(revisions).filter(|it| it.rollout.is_canary()) else {
+        let Some(aim) = Aim::all(revisions).find(|it| it.rollout.is_canary()) else {
             return Ok(());
         };
         let comparison = Comparison::of(aim, app, &self.fleet);
@@ -175,13 +212,14 @@ impl Cluster {
                 .help(format!("see `driftwood history {app}`"))
         })?;
         let is_repeated = |it: &&Rollout| [it.revision, target.number] == [to_all.revision; 2];
-        let (from, was_chosen) = match revisions.rollout().filter(is_repeated).map(|it| it.kind) {
+        let last = revisions.rollouts().find(|it| it.is_rollback());
+        let (from, was_chosen) = match last.filter(is_repeated).map(|it| it.kind) {
             Some(RolloutKind::Rollback { from, rewinds }) => (from, !rewinds),
             _ => (to_all.revision, false),
         };
         let kind = RolloutKind::Rollback { from, rewinds: rewind };
         let rollout = Rollout { revision: target.number, kind, ..to_all };
-        let aim = Aim { rollout: &rollout, target: &target, revisions };
+        let aim = Aim::new(revisions, &rollout, &target);
         let left = Vec::from_iter(self.fleet.cohorts(app).filter_map(|it| aim.left_by(&it.spec)));
         // A rewind takes each program to the code that it has left itself.
         if to.is_none() && !rewind && !was_chosen {

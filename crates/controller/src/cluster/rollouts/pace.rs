@@ -1,12 +1,13 @@
 //! How many programs may get a revision at a time. A rollout is background work, so it goes by the spare cores.
 //!
-//! A rollback does not, since users wait for it as for a failover, and the bad code may be what takes the cores.
+//! A rollback does not, since users wait for it as for a failover, and the bad code may be what takes the cores or
+//! the memory.
 
 use std::collections::BTreeMap;
 
 use driftwood_protocol::Boot;
 
-use crate::cluster::fleet::{Executor, Fleet};
+use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fleet};
 use crate::records::Rollout;
 
 /// For an executor with cores to spare. Much of an upgrade is waiting for the journal and for commits.
@@ -25,10 +26,13 @@ impl Pace {
         let at_once = rollout.at_once;
         let most = f64::from(at_once.unwrap_or(PER_EXECUTOR));
         #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is small")]
-        let places = |it: &Executor| match it.is_short_of_memory() || !it.is_healthy() {
-            true => 0,
-            false if rollout.is_rollback() => most as usize,
-            false => (most * it.vitals.pressure.load.background_pace()).ceil() as usize,
+        let places = |it: &Executor| match () {
+            () if !it.is_healthy() => 0,
+            // Each place takes a second worker for a moment.
+            () if rollout.is_rollback() && it.has_room_for(0, CRITICAL_PERCENT) => most as usize,
+            () if rollout.is_rollback() => 1,
+            () if it.is_short_of_memory() => 0,
+            () => (most * it.vitals.pressure.load.background_pace()).ceil() as usize,
         };
         let by_executor =
             BTreeMap::from_iter(fleet.executors().iter().map(|(boot, it)| (*boot, places(it))));

@@ -46,13 +46,11 @@ pub struct Try {
     pub wait: Duration,
     /// The program's, as it began.
     pub epoch: Epoch,
-    pub rewinds: u32,
+    pub has_rewound: bool,
     owner: Option<Boot>,
 }
 
 pub struct Roll {
-    /// Its rollout's.
-    pub id: u64,
     /// A rollback goes to code that has run before, so it needs no probation and never stops.
     is_trusted: bool,
     unsorted: BTreeSet<ProgramId>,
@@ -74,7 +72,6 @@ impl Roll {
         let with_revision = cohorts().filter(|it| aim.is_met_by(&it.spec));
         let is_trusted = aim.rollout.is_rollback();
         Self {
-            id: aim.rollout.id,
             is_trusted,
             unsorted: cohorts().flat_map(Cohort::all).filter(is_its).collect(),
             untried_with_revision: with_revision.flat_map(Cohort::all).collect(),
@@ -127,18 +124,23 @@ impl Roll {
     /// Call it again whenever the program wakes or ends. One that has woken goes ahead of the sleepers.
     pub fn sort(&mut self, program: &Program, aim: Aim, now: Duration) {
         let id = program.id();
-        if aim.due_of(program) == Due::Nothing {
-            return self.forget(id);
-        }
-        let is_retried = program.record.outcome.is_none()
-            && self.noted.get(&id).is_some_and(|it| it.0 == Hitch::HadFailed);
-        if is_retried {
+        let is_outdated = self.noted.get(&id).is_some_and(|it| match it.0 {
+            Hitch::HadFailed => program.record.outcome.is_none(),
+            hitch => hitch == Hitch::FromBackup,
+        });
+        if is_outdated {
             self.noted.remove(&id);
+        }
+        match aim.due_of(program) {
+            Due::Nothing => return self.forget(id),
+            Due::AfterRelease => return self.note(id, Hitch::FromBackup, String::new()),
+            _ => {}
         }
         if self.waiting.contains(id) {
             self.waiting.handle_running(id, program.record.epoch, now);
         } else if !self.tries.contains_key(&id) && !self.noted.contains_key(&id) {
             let rank = match program.activity {
+                _ if program.record.hold.is_handing_back() => Rank::Awake,
                 _ if program.record.hold.is_held() => Rank::Held,
                 _ if program.has_refused_upgrade() => Rank::Refused,
                 Activity::Running => Rank::Awake,
@@ -186,7 +188,8 @@ impl Roll {
             let wait =
                 if self.waiting.contains(id) { self.waiting.handle_asked(id) } else { BRIEF_WAIT };
             let epoch = fleet.program(id).map(|it| it.record.epoch).unwrap_or_default();
-            self.tries.insert(id, Try { since: now, wait, epoch, rewinds: 0, owner: owner(&id) });
+            self.tries
+                .insert(id, Try { since: now, wait, epoch, has_rewound: false, owner: owner(&id) });
         }
         chosen
     }

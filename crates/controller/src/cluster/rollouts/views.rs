@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use driftwood_protocol::ProgramId;
 
 use super::due::Aim;
+use super::rolls::RollId;
 use crate::cluster::Cluster;
 use crate::cluster::fleet::{Cohort, Health};
 use crate::view::RefusalKind::NotFound;
@@ -31,8 +32,9 @@ impl Cluster {
 
     /// How far the app's last rollout has got.
     pub fn rollout(&self, app: &str) -> Result<RolloutView, Refusal> {
-        let (aim, roll) = (self.known_aim(app)?, self.rolls.get(app));
+        let aim = self.known_aim(app)?;
         let rollout = aim.rollout;
+        let roll = self.rolls.get(RollId { app, serial: rollout.serial });
         let with_revision = self.up_to_date(app, aim).map(Cohort::living).sum::<usize>();
         let has_revision = |id| self.fleet.program(id).is_some_and(|it| aim.is_met_by(&it.spec));
         let unfinished = roll.map_or(0, |it| it.unfinished_with_revision(has_revision));
@@ -55,7 +57,7 @@ impl Cluster {
     pub fn stragglers(&self, app: &str, first: ProgramId) -> Result<Vec<Straggler>, Refusal> {
         let (aim, mut found) = (self.known_aim(app)?, BTreeMap::new());
         let exists = |id: &ProgramId| self.fleet.contains(*id);
-        if let Some(roll) = self.rolls.get(app) {
+        if let Some(roll) = self.rolls.get(RollId { app, serial: aim.rollout.serial }) {
             let noted = roll.noted.range(first..).filter(|it| exists(it.0)).take(PAGE_MAX);
             found.extend(noted.map(|(id, (hitch, why))| (*id, (*hitch, &**why))));
             let waiting = roll.waiting.reasons_from(first).filter(|it| exists(&it.0));
@@ -77,7 +79,7 @@ impl Cluster {
     }
 
     fn known_aim(&self, app: &str) -> Result<Aim<'_>, Refusal> {
-        Aim::of(self.apps.revisions(app)?).ok_or_else(|| {
+        Aim::all(self.apps.revisions(app)?).next().ok_or_else(|| {
             NotFound.because(format!("the programs of `{app}` are not being given a revision"))
         })
     }

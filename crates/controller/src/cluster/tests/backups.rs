@@ -2,14 +2,17 @@
 
 use driftwood_protocol::control::{Binding, Outcome, Secret};
 use driftwood_protocol::permit::Hold;
+use driftwood_protocol::rewind::Found;
+use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Position, ProgramId};
 
+use super::rollbacks::{KEEP_STATE, after_bad_release, roll_back};
 use super::world::*;
 use crate::backup::{Catalog, SavedProgram};
 use crate::cluster::{Answer, BackupStep, Command, Job, RestoreStep};
 use crate::records::{ChildName, ChildOf, Pinned};
 use crate::view::RefusalKind::{self, Conflict, Pending};
-use crate::view::{ProgramState, Quota, Release};
+use crate::view::{Hitch, ProgramState, Quota, Release, Rewind};
 
 const ID: &str = "b";
 
@@ -102,6 +105,57 @@ fn a_restore_tells_the_programs_that_were_held_in_the_original_from_the_rest() {
     world.finish_restore(catalog);
     let views = ["p0", "f"].map(|name| world.inspect(name).program);
     assert_eq!(views.map(|it| (it.held, it.held_in_original)), [(true, false), (true, true)]);
+}
+
+fn restored(original: &mut World) -> World {
+    let ((programs, catalog), mut world) = (original.back_up(), World::restoring());
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+    world
+}
+
+#[test]
+fn a_rollout_reaches_a_restored_program_only_once_that_is_released() {
+    let mut original = World::with_programs(1, 1, 2);
+    ["p0", "p1"].iter().for_each(|it| original.call_upgrades_off(it, super::rollouts::busy()));
+    original.release("new", "");
+    let mut world = restored(&mut original);
+    world.elect();
+    world.pass(secs(40));
+    assert_eq!((world.running("one").len(), world.stragglers(Hitch::FromBackup).len()), (2, 2));
+    world.command(Command::Release("p1".into(), Release::default())).unwrap();
+    world.settled();
+    assert_eq!([world.running("new"), world.stragglers(Hitch::FromBackup)], [["p1"], ["p0"]]);
+}
+
+#[test]
+fn a_program_that_a_backup_has_caught_in_its_rollback_is_held_until_it_is_released() {
+    let (mut original, _) = after_bad_release(1);
+    let found = Found { chunks: 1, has_timers_turn: true, ..Found::default() };
+    original.nodes.values_mut().for_each(|it| it.finds = Ok(found.clone()));
+    original.fail("p0");
+    original.call_upgrades_off("p0", Some(NotUpgraded::Interrupted("the store is down".into())));
+    roll_back(&mut original, KEEP_STATE).unwrap();
+    original.settled();
+    let mut world = restored(&mut original);
+    world.pass(secs(20));
+    assert!(world.take_assignments().iter().all(|it| it.permit.hold.holds_alarms()));
+    let program = world.inspect("p0").program;
+    assert!(program.held && !program.held_in_original);
+
+    world.command(Command::Release("p0".into(), Release::default())).unwrap();
+    world.settled();
+    assert!(world.running("one") == ["p0"] && !world.inspect("p0").program.held);
+}
+
+#[test]
+fn a_restored_program_that_is_paused_and_then_upgraded_still_has_its_alarms_held() {
+    let mut world = restored(&mut World::with_programs(1, 1, 1));
+    let rewind = Rewind { paused: true, ..Rewind::default() };
+    world.command(Command::Rewind("p0".into(), rewind)).unwrap();
+    world.deploy("new");
+    world.command(Command::Upgrade("p0".into(), Default::default())).unwrap();
+    assert_eq!(world.take_assignments().pop().unwrap().permit.hold, Hold::Restored);
 }
 
 #[test]

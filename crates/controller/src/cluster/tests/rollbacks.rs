@@ -11,15 +11,15 @@ use crate::cluster::{Answer, Command, Steer, keep};
 use crate::records::App;
 use crate::view::{Hitch, ProgramState, Refusal, Rollback};
 
-const KEEP_STATE: Rollback = Rollback { rewind: false, keep_state: true, to: None };
-const REWIND: Rollback = Rollback { rewind: true, keep_state: false, to: None };
+pub const KEEP_STATE: Rollback = Rollback { rewind: false, keep_state: true, to: None };
+pub const REWIND: Rollback = Rollback { rewind: true, keep_state: false, to: None };
 
-fn roll_back(world: &mut World, how: Rollback) -> Result<Answer, Refusal> {
+pub fn roll_back(world: &mut World, how: Rollback) -> Result<Answer, Refusal> {
     world.steer(Steer::Rollback(how))
 }
 
 /// Its programs have a checkpoint of the old code, and have been upgraded. Each review leaves two turns behind.
-fn after_bad_release(programs: usize) -> (World, Vec<Layer>) {
+pub fn after_bad_release(programs: usize) -> (World, Vec<Layer>) {
     let mut world = World::with_programs(2, 2, programs);
     let layers =
         Vec::from_iter((0..programs).map(|it| world.checkpoint(&format!("p{it}"), &[1])[0]));

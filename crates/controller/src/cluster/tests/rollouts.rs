@@ -58,7 +58,7 @@ impl World {
     }
 
     fn promote(&mut self, force: bool) -> Result<Answer, Refusal> {
-        self.steer(Steer::Promote(Promote { force }))
+        self.steer(Steer::Promote(Promote { force, ..Promote::default() }))
     }
 
     fn upgrade_orders(&self) -> usize {

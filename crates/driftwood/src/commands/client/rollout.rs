@@ -31,7 +31,7 @@ pub struct Promote {
 
 impl Promote {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let promote = Steer::Promote(view::Promote { force: self.force });
+        let promote = Steer::Promote(view::Promote { force: self.force, revision: None });
         steer(client, &self.app, &promote, None, self.format).await
     }
 }
@@ -129,7 +129,7 @@ pub async fn follow(
 pub struct Report {
     revision: u64,
     #[serde(skip)]
-    is_rollback: bool,
+    kind: Option<RolloutKind>,
     up_to_date: usize,
     /// Those that take the revision when their turn ends.
     waiting: Vec<Waiter>,
@@ -142,6 +142,9 @@ pub struct Report {
     still_paused: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     held: Vec<String>,
+    /// Those that have come from a backup, and take the revision once they are released.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    from_backup: Vec<String>,
     failed: Vec<Failure>,
     /// Only the leader under which a program failed has its name.
     unlisted_failures: u64,
@@ -176,7 +179,7 @@ impl Report {
         } = rollout;
         let mut report = Self {
             revision,
-            is_rollback: is_rollback(rollout),
+            kind: Some(rollout.kind),
             up_to_date,
             not_tried,
             stopped,
@@ -191,6 +194,7 @@ impl Report {
                 Hitch::HadFailed => report.had_failed.push(name),
                 Hitch::Paused => report.still_paused.push(name),
                 Hitch::Held => report.held.push(name),
+                Hitch::FromBackup => report.from_backup.push(name),
                 Hitch::Failed => report.failed.push(Failure { name, error: why }),
             }
         }
@@ -208,7 +212,7 @@ impl Report {
             Some(_) => "was busy",
         };
         let lines = [
-            Vec::from_iter(self.is_rollback.then(|| {
+            Vec::from_iter(matches!(self.kind, Some(RolloutKind::Rollback { .. })).then(|| {
                 format!("revision {} is current; `--to` names an earlier one", self.revision)
             })),
             vec![format!("{} up to date", self.up_to_date)],
@@ -222,6 +226,7 @@ impl Report {
             each(&self.had_failed, "had failed, so it has only the new limits and rules"),
             each(&self.still_paused, "is still paused: `driftwood release` lets it go on"),
             each(&self.held, "is held: it might repeat a call that it has left behind"),
+            each(&self.from_backup, "has come from a backup, and takes it once it is released"),
             Vec::from_iter(self.failed.iter().map(|it| it.error.clone())),
             Vec::from_iter((*unlisted_failures > 0).then(|| {
                 format!("{unlisted_failures} more have failed; see `driftwood ps --state failed`")
@@ -243,11 +248,12 @@ impl Report {
         }
         let failed = self.failed.len() as u64 + self.unlisted_failures;
         let left_alone = self.left_alone.len();
-        let help = match self.is_rollback {
-            true => {
-                "\nhelp: to leave a variable behind, add it to `drop`, deploy the newer code again, and repeat this"
-            }
-            false => "",
+        let help = match self.kind {
+            Some(RolloutKind::Rollback { rewinds: false, .. }) => format!(
+                "\nhelp: `driftwood rollback {app} --rewind` takes them back to the moment of their upgrade, \
+                 with the state that they had then"
+            ),
+            _ => String::new(),
         };
         ensure!(
             failed == 0 && left_alone == 0,

@@ -100,6 +100,7 @@ impl Incarnation {
         }
         self.command(Command::Anchors(self.anchors.clone()));
         // Frames come as soon as an anchor has answered, which is before the worker goes live.
+        self.command(Command::Hold(self.permit.hold.clone()));
         self.command(Command::Admission(self.entry.asking()));
         if self.entry.precedence != driftwood_worker::Precedence::Even {
             self.command(Command::Precedence(self.entry.precedence));

@@ -150,7 +150,6 @@ impl Incarnation {
             computation: Default::default(),
         });
         self.first_seen.clear();
-        self.command(Command::Hold(self.permit.hold.clone()));
         // A worker may run its guest between any two commands.
         self.resume_stop(now);
         self.command(Command::GoLive { stopped_at, is_from_backup });
@@ -416,6 +415,7 @@ mod tests {
                 Action::Command(Command::SeekWitnesses),
                 Action::Command(Command::Sought(Boot(2))),
                 Action::Command(Command::Anchors(_)),
+                Action::Command(Command::Hold(_)),
                 Action::Command(Command::Admission(_))
             ]
         ));

@@ -1,0 +1,82 @@
+//! The moment to which `rollback --rewind` takes a program.
+//!
+//! ```text
+//!   good ─ hand-over ─▶ withdrawn ─ hand-over ─▶ withdrawn, or good code with the state from there ─▶ now
+//!        ▲ this one
+//! ```
+//!
+//! It follows the program's own line of predecessors, so it never lands on a branch that a rewind has left. A program
+//! that is there has nothing more to undo, so a repeat goes no further.
+
+use driftwood_protocol::refuge::OldCode;
+
+use super::due::Aim;
+use crate::cluster::apps::respecify;
+use crate::cluster::fleet::Program;
+
+#[derive(Clone, Copy)]
+pub enum WayBack<'p> {
+    /// No withdrawn code has had its state.
+    Here,
+    /// The moment at which the code with this `uid` handed over.
+    HandOver(&'p String),
+    /// It was started on withdrawn code.
+    Never,
+    /// There was such a moment, and it is no longer kept.
+    Lost,
+}
+
+/// What one code of a program's past is to the rollback.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Withdrawn,
+    Target,
+    /// Code of which no revision is kept is older than any that is.
+    Older,
+}
+
+impl Aim<'_> {
+    pub fn way_back(self, program: &Program) -> WayBack<'_> {
+        let spec = &program.spec;
+        let mut standing = match self.left_by(spec) {
+            Some(_) => Standing::Withdrawn,
+            None if self.target.app.has_code_of(spec) => Standing::Target,
+            None => Standing::Older,
+        };
+        let (mut moment, mut best) = (WayBack::Here, None);
+        let mut predecessor = spec.predecessor.as_ref();
+        while let Some(uid) = predecessor {
+            let Some(code) = program.old_code_of(uid) else {
+                return if standing == Standing::Withdrawn { WayBack::Lost } else { moment };
+            };
+            let earlier = code.map_or(Standing::Older, |it| self.standing_of(program, it));
+            if standing != Standing::Withdrawn {
+                let has_spoilt_state = standing == Standing::Target
+                    && earlier == Standing::Withdrawn
+                    && code.is_some_and(|it| self.undoes(it));
+                if !has_spoilt_state {
+                    return moment;
+                }
+                best = best.or(Some(moment));
+            }
+            (moment, standing) = (WayBack::HandOver(uid), earlier);
+            predecessor = code.and_then(|it| it.predecessor.as_ref());
+        }
+        if standing == Standing::Withdrawn { best.unwrap_or(WayBack::Never) } else { moment }
+    }
+
+    fn standing_of(self, program: &Program, code: &OldCode) -> Standing {
+        let revision = self.revisions.of_old_code(code, &program.spec);
+        match revision.and_then(|it| respecify(&it.app, &program.spec).ok()) {
+            Some(then) if self.target.app.has_code_of(&then) => Standing::Target,
+            Some(then) if self.left_by(&then).is_some() => Standing::Withdrawn,
+            None if code.revision > self.target.number => Standing::Withdrawn,
+            _ => Standing::Older,
+        }
+    }
+
+    /// A release that was rolled back before the last deploy is over. The operator has kept the state that it left.
+    fn undoes(self, code: &OldCode) -> bool {
+        self.revisions.line(self.rollout.newest_revision).any(|it| it.number == code.revision)
+    }
+}

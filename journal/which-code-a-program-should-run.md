@@ -1,0 +1,52 @@
+# Which code a program should run
+
+**The problem.** An independent review of 0.5.0 broke releases in thirteen ways, nearly all with no fault. They had three causes. Four commands changed a program's spec, and each had to remember the others. Revisions' numbers stood in for code. And a rollback was two steps, with the bad code live between them.
+
+Where a table lists options, they were weighed by reasoning, and only the chosen one was built.
+
+## Rollouts lie over each other
+
+An app keeps each rollout until a later one replaces it (`Rollout::replaces`), and `rollouts/due.rs` picks the one that acts on a program next. The leader has a roll for each.
+
+| Option | Verdict |
+|---|---|
+| Refuse a canary or new limits while a rollout is unfinished | One agent that awaits an approval for days would block the fix, or the withdrawal of a rule. |
+| Two slots, for a standing target and a canary | `--keep-code` and the rollback of a canary also ended rollouts that they had nothing to do with. Each would have needed a slot. |
+| Write the wish into each program's record | A command would rewrite a million records. |
+| **A short stack** | Chosen. Its top stays in the field that level 4 has, so nothing is migrated. `upgrade --app` and `promote` clear it. |
+
+A program's overrides are three serials, for its code, its limits and its memory. One flag was too coarse: `retry` must keep its memory and still get the code that it has missed. One id was too few, since a canary can end and uncover the rollout beneath.
+A rollout's own step sets overrides against those beneath it, so two never take a program back and forth.
+
+`GET /apps/NAME/rollout` shows only the top one. The counts by revision show what is left beneath.
+
+## The moment of a rewinding rollback
+
+`Code` and `Limits` in `protocol/src/code.rs` replace five comparisons. A hand-over has the digest of its code, so it still opens if its revision has made room and another has that code.
+Numbers could not go altogether: only they say which code is *later* than the target.
+
+Three rules were tried on paper against the review's cases, and each failed one.
+
+| Rule | Fails when |
+|---|---|
+| The newest hand-over from the target's code | A revert has given the spoilt state to that code. It may also lie on a branch that a rewind has left. |
+| The oldest upgrade to a revision after the target | An earlier release was rolled back with its state, and hours of good turns have followed. It drops them. |
+| Go on past the target's code whenever that got its state from withdrawn code | The same, if the same bad code is shipped twice. |
+
+The last needs to know which releases are over. So each revision notes the one that it was deployed over, and a release that was rolled back before the next deploy is not on that line. Where it cannot tell, as for what level 4 stored, it drops fewer turns.
+The same rule judges the present moment, so a repeat finds nothing to do.
+
+## One step for a failed program
+
+| Option | Verdict |
+|---|---|
+| Replay a copy, take its state, and commit only the new code | It is truly one commit. But the copy's files need a checkpoint of a program that has no incarnation, and anchors' serials need the rewind's terms. That is a second upgrade protocol. |
+| Always pause | A pause stops timers and alarms, and lets users in. |
+| Turn users away at the anchor | Every anchor would have to hear of it first. |
+| **A hold under which the worker withholds users' frames** | Chosen. An upgrade does that already while it asks for the state. The hold is saved, so it outlasts failovers and leaders. |
+
+Nobody can see the two commits as two, unless the hand-over fails. The program must then not stay silent, so the leader fails it again, and saves that this rollback is not to be tried again unasked. A store that is down is no refusal, and users wait for it as after a failover.
+
+## What was not built
+
+Specs are not stored once under their digest. A hand-over names its code, and its spec is made again from a revision that has that, or read from its point.
