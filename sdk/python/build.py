@@ -39,8 +39,19 @@ def is_left_out(path):
         path.name.startswith(".")
         or path.name in ("__pycache__", "node_modules", "driftwood.toml")
         or path.suffix == ".wasm"
-        or any((path / marker).exists() for marker in ("pyvenv.cfg", "cluster.json"))
+        or (path / "pyvenv.cfg").exists()
+        or holds_a_cluster(path)
     )
+
+
+def holds_a_cluster(path: Path) -> bool:
+    """A project may have a cluster.json of its own."""
+    return (path / "cluster.json").exists() and any((path / it).exists() for it in ("secrets.key", "certs", "embedded"))
+
+
+def goes_without_saying(path: Path, project: Path) -> bool:
+    is_ours = path.parent == project and path.is_file()
+    return is_ours or path.name.startswith(".") or path.name == "__pycache__"
 
 
 def refuse_clusters_keys(path):
@@ -84,6 +95,9 @@ def refuse_link_to_hidden(path: Path, project: Path) -> None:
 def copy(source, destination):
     def left_out(parent, names):
         left = [name for name in names if is_left_out(Path(parent, name))]
+        for path in sorted(Path(parent, name) for name in left):
+            if not goes_without_saying(path, Path(source)):
+                note(f"programs will not have `{path.relative_to(source)}`")
         for name in sorted(set(names) - set(left)):
             refuse_stray_link(Path(parent, name), Path(source))
             refuse_clusters_keys(Path(parent, name))

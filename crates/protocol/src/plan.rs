@@ -58,6 +58,11 @@ impl Plan {
     }
 }
 
+/// Whether a dotted path is `outer`, or leads through that.
+pub fn is_within(path: &str, outer: &str) -> bool {
+    path.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+}
+
 /// Reads `NAME` or `NEW=OLD`.
 impl From<&str> for Kept {
     fn from(text: &str) -> Self {

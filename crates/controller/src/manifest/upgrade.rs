@@ -1,6 +1,6 @@
 //! The `[upgrade]` table.
 
-use driftwood_protocol::plan::{Kept, Plan};
+use driftwood_protocol::plan::{Kept, Plan, is_within};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -33,8 +33,7 @@ pub(super) fn plan<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Plan>, D
 
 fn check(Plan { keep, drop, restart, .. }: &Plan) -> Result<(), String> {
     let variables = keep.iter().flat_map(|it| [&it.new, &it.old]).chain(drop);
-    let bad_function = restart.iter().find(|it| !is_path(it, "<>"));
-    if let Some(name) = variables.into_iter().find(|it| !is_path(it, "")).or(bad_function) {
+    if let Some(name) = variables.chain(restart).find(|it| !is_path(it)) {
         return Err(format!(
             "`{name}` is not a name like \"conversation\" or \"tools.cache\"; only `keep` can \
              rename, as in \"NEW=OLD\""
@@ -53,14 +52,10 @@ fn check(Plan { keep, drop, restart, .. }: &Plan) -> Result<(), String> {
     Ok(())
 }
 
-/// A module may be named for a file such as `my-tools.ts`.
-fn is_path(name: &str, also: &str) -> bool {
-    let is_letter = |it: char| it.is_alphanumeric() || "_$-".contains(it) || also.contains(it);
-    name.split('.').all(|step| !step.is_empty() && step.chars().all(is_letter))
-}
-
-fn is_within(path: &str, outer: &str) -> bool {
-    path.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+/// A module is named for its file, which may be called `[id].ts` or nearly anything else.
+fn is_path(name: &str) -> bool {
+    let is_letter = |it: char| !it.is_control() && !"=*".contains(it);
+    !name.is_empty() && name.trim() == name && !name.ends_with('.') && name.chars().all(is_letter)
 }
 
 #[cfg(test)]
@@ -80,6 +75,7 @@ mod tests {
         assert_eq!(plan.to_string(), table);
         let back = table.replace("history=conversation", "conversation=history");
         assert_eq!(plan.reversed().to_string(), back);
+        read("[upgrade]\nkeep = ['routes.[...id].notes', 'my tools.ข้อความ']").unwrap();
         assert_eq!(read("").unwrap().upgrade, None);
         assert_eq!(read("[upgrade]").unwrap().upgrade, Some(Default::default()));
     }

@@ -11,11 +11,10 @@ use std::time::SystemTime;
 use ignore::{DirEntry, WalkBuilder};
 
 use super::read_manifest;
+use crate::cluster_file::ClusterFile;
 
 /// Directories that tools write, in case no `.gitignore` lists them.
 const GENERATED: [&str; 2] = ["node_modules", "__pycache__"];
-/// Files that mark their directory as a virtual environment, or as a local cluster.
-const MARKS_OF_GENERATED: [&str; 2] = ["pyvenv.cfg", "cluster.json"];
 
 /// What a project's files held when they were last looked at.
 pub struct Sources {
@@ -78,7 +77,8 @@ fn is_generated(entry: &DirEntry) -> bool {
     let name = entry.file_name().to_string_lossy();
     if entry.file_type().is_some_and(|it| it.is_dir()) {
         GENERATED.contains(&&*name)
-            || MARKS_OF_GENERATED.iter().any(|mark| entry.path().join(mark).exists())
+            || entry.path().join("pyvenv.cfg").exists()
+            || ClusterFile::read(entry.path()).is_ok_and(|it| it.is_some())
     } else {
         name.ends_with(".log") || name.ends_with('~')
     }
@@ -106,7 +106,7 @@ mod tests {
         put("main.py", "one");
         assert!(!sources.poll_change());
 
-        for name in ["main.py", "deep/down/new.py", "../data/prompt.txt"] {
+        for name in ["main.py", "config/cluster.json", "deep/down/new.py", "../data/prompt.txt"] {
             put(name, "edited");
             assert_eq!([sources.poll_change(), sources.poll_change()], [true, false], "{name}");
         }

@@ -57,6 +57,13 @@ fn forget_the_conversation(project: &Project, cluster: &Cluster) -> Result<()> {
 
     let refusal = cluster.cli(&["upgrade", PROGRAM]).err().context("it was upgraded")?;
     ensure!(format!("{refusal:#}").contains(complaint), "{refusal:#}");
+
+    // The SDK answers for it, so the program's own routes are not asked.
+    let (before, section) = manifest.split_once("[upgrade]").context("no section")?;
+    fs::write(&path, format!("{before}{}", section.split_once("\n\n").map_or("", |it| it.1)))?;
+    cluster.cli(&["deploy", &path.to_string_lossy()])?;
+    let refusal = cluster.cli(&["upgrade", PROGRAM]).err().context("it was upgraded")?;
+    ensure!(format!("{refusal:#}").contains("the manifest has no `[upgrade]`"), "{refusal:#}");
     Ok(())
 }
 

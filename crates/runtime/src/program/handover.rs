@@ -207,20 +207,20 @@ impl Handover {
             }
             None => {
                 recorder.hold_still(true);
-                let call =
-                    Call::about_state(recorder, "GET", self.question(recorder).as_deref(), None);
+                let call = Call::about_state(recorder, "GET", Some(&self.question(recorder)), None);
                 Stage::Asking { call, began_at: now, silence: None }
             }
         };
     }
 
-    fn question(&self, recorder: &Recorder) -> Option<String> {
+    /// Without a plan, an SDK would pass the request on to routes that are meant for users.
+    fn question(&self, recorder: &Recorder) -> String {
         let question = Question {
-            plan: self.plan.as_ref()?,
+            plan: &self.plan.clone().unwrap_or_default(),
             is_paused: recorder.is_paused,
             is_dry_run: self.dry_run.is_some(),
         };
-        Some(serde_json::json!(question).to_string())
+        serde_json::json!(question).to_string()
     }
 
     fn read_answer(
@@ -237,6 +237,9 @@ impl Handover {
             Some(head) if !is_about_state(head) => {
                 let why = format!("it answered {}, without `Driftwood-State: 1`", head.status);
                 return Err(NotUpgraded::NoHandler(why));
+            }
+            Some(head) if is_by_plan(head) && self.plan.is_none() => {
+                return Err(NotUpgraded::NoHandler("the manifest has no `[upgrade]`".into()));
             }
             Some(head) if is_by_plan(head) && head.status == 503 => {
                 let why = call.reason(recorder);
@@ -292,7 +295,7 @@ impl Handover {
             (host.turns.last, (host.turns.used, host.turns.last_of_timer));
         let effects = host.all_effects();
         let (state, alarms) = (Bytes::from(state), recorder.carry_alarms().into());
-        let plan = self.question(recorder).filter(|_| head.as_ref().is_some_and(is_by_plan));
+        let plan = head.as_ref().is_some_and(is_by_plan).then(|| self.question(recorder));
         let is_dry_run = self.dry_run.is_some();
         if let Some(dry_run) = self.dry_run.as_mut().filter(|_| plan.is_some()) {
             dry_run.survey = state.split(|it| *it == b'\n').next().map(clipped_survey);

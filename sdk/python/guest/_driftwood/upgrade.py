@@ -8,6 +8,7 @@ lacks them, and the request has the plan of an `[upgrade]`, carry/ follows that.
 the requests like any other.
 """
 
+import functools
 import gc
 import json
 import socket
@@ -16,7 +17,7 @@ import traceback
 import types
 
 from . import carry
-from .carry import project
+from .carry import start
 
 # The port that those requests come from. No user's connection does.
 HOST_PORT = 1
@@ -26,15 +27,25 @@ PLAN_HEADER = b"Driftwood-Upgrade"
 
 def answer_in_front():
     """Called as a program starts, when `accept` is already the one that lets other threads run."""
-    project.note_start()
+    start.note_build()
+    for name in ("connect", "connect_ex", "listen"):
+        setattr(socket.socket, name, _ending_the_start(getattr(socket.socket, name)))
     original = socket.socket.accept
     socket.socket.accept = lambda listener: _accept(listener, original)
+
+
+def _ending_the_start(original):
+    @functools.wraps(original)
+    def method(*arguments, **options):
+        start.note()
+        return original(*arguments, **options)
+
+    return method
 
 
 def _accept(listener, original):
     while True:
         connection, address = original(listener)
-        project.note_first_user()
         if address[1] != HOST_PORT:
             return connection, address
         copies = _copies_of_main()

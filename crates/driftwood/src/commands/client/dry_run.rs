@@ -19,6 +19,10 @@ struct Report {
     programs: Vec<Tried>,
     /// The `[upgrade]` that would serve them all, as text.
     section: Option<String>,
+    /// The variables that it leaves for the author to keep in parts or to drop, and why.
+    undecided: BTreeMap<String, String>,
+    /// The functions that it leaves for the author to put in `restart`, with the locals that would be lost.
+    undecided_functions: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Serialize)]
@@ -92,7 +96,9 @@ impl Report {
             all.merge(next);
             all
         });
-        Self { programs, section: merged.map(|it| it.to_string()) }
+        let section = merged.as_ref().map(Section::to_string);
+        let Section { undecided, undecided_functions, .. } = merged.unwrap_or_default();
+        Self { programs, section, undecided, undecided_functions }
     }
 
     /// Each finding is told once, with the programs that have it, unless all do.
@@ -112,7 +118,20 @@ impl Report {
             let line = line.replace(|it: char| it.is_control() && it != '\n', " ");
             _ = writeln!(text, "{heading:<12}  {line}{gap}{whose}");
         }
+        let variables = self.undecided.iter().map(|(name, why)| {
+            format!("`{name}` {why}. Put it in `drop` only if the new code can do without that.")
+        });
+        let functions = self.undecided_functions.iter().map(|(name, locals)| {
+            let locals = locals.join(", ");
+            format!(
+                "`{name}` may have state in {locals}. Put it in `restart` only if that may be lost."
+            )
+        });
+        for line in variables.chain(functions) {
+            _ = writeln!(text, "{:<12}  {}", "you decide", line.replace(char::is_control, " "));
+        }
         if let Some(section) = &self.section {
+            _ = writeln!(text, "{:<12}  what libraries keep in their own globals", "not seen");
             let section = section.replace(|it: char| it.is_control() && it != '\n', " ");
             _ = write!(text, "\n# Check this, and put it in driftwood.toml:\n{section}");
         }

@@ -13,16 +13,16 @@ from textwrap import dedent
 RUNNER = """
 import json, sys, types
 from _driftwood import carry
-from _driftwood.carry import project, source
+from _driftwood.carry import source, start
 
 folder, side, plan, then = sys.argv[1:]
 source.root = folder + "/"
 sys.path.insert(0, folder)
-project.note_start()
+start.note_build()
 main = sys.modules["__main__"] = types.ModuleType("__main__")
 main.__file__ = folder + "/main.py"
 exec(compile(open(main.__file__).read(), main.__file__, "exec"), vars(main))
-project.note_first_user()
+start.note()
 if side == "old":
     exec(then, vars(main), {})
     status, body = carry.give(json.loads(plan), main, sys.modules.get("main"))
@@ -37,7 +37,7 @@ sys.stdout.buffer.write(b"%d" % status + body)
 def run(side, files, plan, then, state=b""):
     with tempfile.TemporaryDirectory() as folder:
         for name, text in (files if isinstance(files, dict) else {"main.py": files}).items():
-            Path(folder, name).parent.mkdir(exist_ok=True)
+            Path(folder, name).parent.mkdir(exist_ok=True, parents=True)
             Path(folder, name).write_text(dedent(text))
         command = [sys.executable, "-B", "-c", RUNNER, folder, side, json.dumps(plan), dedent(then)]
         done = subprocess.run(command, input=state, capture_output=True)
@@ -98,8 +98,8 @@ def what_the_new_code_has_captured_is_the_carried_state():
 
 def a_forgotten_or_renamed_variable_refuses_by_name():
     old, new, lives = "conversation = []", "history = []", "conversation.append(1)"
-    stopped(409, ["`conversation`", "neither"], old)
-    stopped(409, ["`conversation`", "`history`"], old, new, keep=["history"])
+    stopped(409, ["`conversation`", "neither"], old, lives=lives)
+    stopped(409, ["`conversation`", "`history`"], old, new, lives=lives, keep=["history"])
     stopped(409, ["`conversation`", "no such"], old, new, keep=["conversation"])
     stopped(409, ["`typo`"], old, new, keep=["history=typo"], drop=["conversation"])
     rename = {"keep": ["history=conversation"], "check": "assert history == [1]"}
@@ -140,14 +140,14 @@ def only_what_cannot_have_changed_is_a_constant():
         """,
         "state.py": "cache = {}\nlast = 0\nlimit = 5",
     }
-    lives = "LOG.append(1); Store.items.append(1); globals()['hid' + 'den'] = 1"
+    lives = "LOG.append(1); Store.items.append(1); globals()['hid' + 'den'] = 1; cache[1] = 2; take_turn()"
     found = upgrade(files, lives=lives, is_dry_run=True)
     variables = ["LOG", "Store.items", "hidden", "recall", "state.cache", "state.last", "turns"]
     assert sorted(found["refused"]) == variables, found
     assert {"MODEL", "TOOLS", "page", "state.limit"} <= set(found["constants"]), found
     keep = [it.replace("state.cache", "cache") for it in variables if it != "recall"]
     check = "assert LOG == Store.items == [1] == [hidden] and cache == {1: 2} == shared.cache"
-    carried(files, lives=lives + "; cache[1] = 2", keep=keep, drop=["recall"], check=check)
+    carried(files, lives=lives, keep=keep, drop=["recall"], check=check)
 
 
 def state_in_a_class_or_a_function_is_a_variable_too():
@@ -250,9 +250,10 @@ def a_scalar_beside_a_kept_part_is_not_forgotten() -> None:
 
 def a_variable_does_not_stand_for_the_module_of_the_same_name() -> None:
     files = {"main.py": "from agent import Agent\nagent = Agent()", "agent.py": "messages = []\nclass Agent: pass"}
-    stopped(409, ["`agent.messages`"], files, drop=["agent"])
-    stopped(409, ["`agent`"], files, keep=["agent.messages"])
-    carried(files, keep=["agent.messages"], drop=["agent"])
+    lives = "agent.turns = 1; import sys; sys.modules['agent'].messages.append(1)"
+    stopped(409, ["`agent.messages`"], files, lives=lives, drop=["agent"])
+    stopped(409, ["`agent`"], files, lives=lives, keep=["agent.messages"])
+    carried(files, lives=lives, keep=["agent.messages"], drop=["agent"])
 
 
 def the_projects_objects_keep_their_fields_or_refuse():
@@ -273,7 +274,7 @@ def the_projects_objects_keep_their_fields_or_refuse():
     grown = grown.replace("self.messages = []", "self.messages, self.cost = [], 7")
     check = "add(1); assert memory.messages == [Message('hi', []), 1] and memory.cost == 7"
     carried(code, grown, check=check, **options)
-    stopped(409, ["`memory`", "`messages`"], code, code.replace(".messages", ".log"), **options)
+    stopped(409, ["`memory`", "`memory.messages`"], code, code.replace(".messages", ".log"), **options)
     stopped(409, ["`memory`", "`role`"], code, code.replace("# more", "role: str"), **options)
     stopped(409, ["`memory`", "`Message`"], code, code.replace("Message", "Note"), **options)
 
@@ -307,6 +308,115 @@ def a_suspended_function_makes_it_wait_unless_it_may_be_restarted():
     stopped(503, ["`remind`"], code, lives="loop.call_later(60, remind)", **options)
     carried(code, lives="loop.call_later(60, remind).cancel()", **options)
     carried(code, lives="cycle = [pages()]; next(cycle[0]); cycle.append(cycle)", **options)
+
+
+def proposal(*codes, **options):
+    return upgrade(*codes, is_dry_run=True, **options)["proposal"]
+
+
+def what_has_changed_beside_a_kept_part_is_named_whatever_it_began_with():
+    code = """
+        import threading
+        class Agent:
+            def __init__(self):
+                self.lock, self.messages, self.notes = threading.Lock(), ["system"], []
+                self.credits, self.settings = 100, {"model": "old"}
+        agent, tools = Agent(), [dict(name="old")]
+    """
+    lives, keep = "agent.messages.append(1); agent.notes.append(2); agent.credits = 0", ["agent.messages", "agent.notes", "agent.credits"]
+    stopped(409, ["`agent.messages`", "`agent.credits`"], code, lives=lives, keep=["agent.notes"])
+    assert proposal(code, lives=lives) == {"keep": keep, "drop": [], "undecided": {}}
+    check = "assert (agent.messages, agent.credits, agent.settings, tools) == (['system', 1], 0, {'model': 'new'}, [{'name': 'new'}])"
+    carried(code, code.replace("old", "new"), lives=lives, keep=keep, check=check)
+
+
+def a_dry_run_proposes_to_drop_only_what_holds_no_state():
+    code = """
+        import asyncio, os, sqlite3, threading
+        here = os.path.dirname(__file__)
+        lock, idle, waiting, approved = threading.Lock(), asyncio.Queue(), asyncio.Queue(), asyncio.Event()
+        on_disk, in_memory, log = sqlite3.connect(here + "/db"), sqlite3.connect(":memory:"), open(here + "/log", "a")
+        with_a_lambda = []
+    """
+    found = proposal(code, lives="waiting.put_nowait('said'); approved.set(); with_a_lambda.extend(['said', lambda: 1])")
+    assert found["drop"] == ["lock", "idle", "on_disk", "log"] and not found["keep"], found
+    assert list(found["undecided"]) == ["waiting", "approved", "in_memory", "with_a_lambda"], found
+
+
+def a_dry_run_sees_a_conversation_in_a_local():
+    code = """
+        def talk():
+            history, summary, unused = [], "", 1
+            while True:
+                question = yield
+                history.append(question)
+                summary += question
+        def echo():
+            while True:
+                question = yield
+                step = [question]
+                print(end="" * len(step))
+        held = [talk(), echo()]
+    """
+    found = upgrade(code, lives="[(next(it), it.send('said')) for it in held]", is_dry_run=True)
+    assert found["holding"] == {"talk": ["history", "summary"]}, found
+
+
+def members_fields_and_keys_are_matched_by_name_and_type():
+    code = """
+        import enum, typing
+        class Status(enum.Enum):
+            OPEN = enum.auto()
+            REJECTED = enum.auto()
+        class Transfer(typing.NamedTuple):
+            payer: str
+            payee: str
+        state, mode = {"all": [], "gone": 1, "turns": 0}, "open"
+    """
+    lives = "state['all'] += [Status.REJECTED, Transfer('a', 'b')]; del state['gone']; state['turns'] = 1; globals()['mode'] = 'shut'"
+    options = {"lives": lives, "keep": ["state", "mode"]}
+    new = code.replace("REJECTED", "NEW = enum.auto(); REJECTED").replace("payer", "_").replace("payee", "payer").replace(" _:", " payee:")
+    check = "assert state == {'all': [Status.REJECTED, Transfer(payer='a', payee='b')], 'turns': 1, 'spent': 0}"
+    carried(code, new.replace('"turns": 0', '"turns": 0, "spent": 0'), check=check, **options)
+    stopped(409, ["`state`", "`Status.REJECTED`"], code, code.replace("REJECTED", "DENIED"), **options)
+    stopped(409, ["`state`", "`payee`"], code, code.replace("payee", "shop"), **options)
+    stopped(409, ["`state`", "`payee`", "`int`"], code, code.replace("payee: str", "payee: int"), **options)
+    stopped(409, ["`state.turns`"], code, code.replace("turns", "rounds"), **options)
+    stopped(409, ["`mode`", "`Status`"], code, code.replace('"open"', "Status.OPEN"), **options)
+
+
+def a_constant_is_never_overwritten_and_stays_the_object_that_is_meant():
+    code = "IDLE, BUSY, NOTHING, SYSTEM = {'is': 'idle'}, {'is': 'busy'}, object(), {'is': 'old'}\nnow, said = IDLE, [SYSTEM]"
+    check = "assert now is BUSY and IDLE == {'is': 'idle'} and said == [{'is': 'old'}, NOTHING] and SYSTEM == {'is': 'new'}"
+    carried(code, code.replace("old", "new"), lives="globals()['now'] = BUSY; said.append(NOTHING)", keep=["now", "said"], check=check)
+
+
+def a_rollback_leaves_behind_a_new_field_only_while_it_has_its_first_value():
+    old = "class Message:\n    def __init__(self):\n        self.text = 'a'\nsaid = []"
+    new, back = old.replace("'a'", "'a'; self.pinned = False"), {"keep": ["said"], "is_reversed": True}
+    carried(new, old, lives="said.append(Message())", check="assert vars(said[0]) == {'text': 'a'}", **back)
+    stopped(409, ["`said`", "`pinned`"], new, old, lives="said.append(Message()); said[0].pinned = True", **back)
+
+
+def a_package_in_a_folder_on_the_path_runs_once():
+    main = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/src')\n"
+    files = {"src/shop/__init__.py": "", "src/shop/memory.py": "notes = []"}
+    use = "from shop import memory; "
+    for name in ("src.shop.memory.notes", "shop.memory.notes"):
+        for text in (main, main + use):
+            carried(files | {"main.py": text}, lives=use + "memory.notes.append(1)", keep=[name], check=use + "assert memory.notes == [1]")
+    twice = use + "import src.shop.memory"
+    stopped(409, ["`src.shop.memory.notes`", "twice"], files | {"main.py": main}, lives=twice, keep=["src.shop.memory.notes"])
+
+
+def open_files_are_flushed_and_an_open_transaction_makes_it_wait():
+    with tempfile.TemporaryDirectory() as folder:
+        code = f"import sqlite3\nlog, db = open('{folder}/log', 'a'), sqlite3.connect('{folder}/db')"
+        end = "log.write('a row'); import atexit, os, sys; atexit.register(lambda: (sys.stdout.flush(), os._exit(0)))"
+        carried(code, lives=end, drop=["log", "db"])
+        assert Path(folder, "log").read_text() == "a row"
+        begin = "db.execute('create table t (a)'); db.execute('insert into t values (1)')"
+        stopped(503, ["`sqlite3.transaction`"], code, lives=begin, drop=["log", "db"])
 
 
 for test in [it for it in list(globals().values()) if getattr(it, "__name__", "").count("_") > 3]:

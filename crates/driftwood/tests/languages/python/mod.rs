@@ -144,6 +144,20 @@ fn variables_are_carried_in_place_or_else_refused_by_name() -> Result<()> {
     output(python.arg("-B").arg(script)).map(drop)
 }
 
+#[test]
+fn a_generated_edit_is_refused_by_name_or_gives_the_state_of_a_native_run() -> Result<()> {
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", guest::repository().join("sdk/python/guest"));
+    let script =
+        guest::repository().join("crates/driftwood/tests/languages/python/seeded_edits.py");
+    output(python.arg("-B").arg(script).args(["0", "400"])).map(drop)
+}
+
+#[test]
+fn a_build_says_what_it_leaves_out_and_finds_a_package_in_src() -> Result<()> {
+    run_beside_the_build_scripts(include_str!("project_files.py"))
+}
+
 fn run_beside_the_build_scripts(script: &str) -> Result<()> {
     let dir = tempfile::tempdir()?;
     let mut python = Command::new("python3");

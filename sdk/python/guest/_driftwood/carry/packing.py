@@ -1,24 +1,40 @@
-"""Turns variables into bytes and back. They share one pickle, so what was one object stays one."""
+"""Turns variables into bytes and back. They share one pickle, so what was one object stays one.
+
+Pickle would save an enum's member by its value and some fields by their position, and would call methods that a
+subclass has overridden. Those go through rebuilding.py instead. The rest is left to its code in C, for speed.
+"""
 
 import collections
+import enum
 import io
 import pickle
 import types
-from collections.abc import Iterator
+from collections.abc import Callable
 from typing import Any
 
+from . import rebuilding
+from .fields import fields_of
 from .hidden import hides_state
-from .kinds import attributes, family_of, is_code, is_scalar, package_of
-from .project import fields_of, is_own
+from .kinds import (
+    MODULES_OF_SCALARS,
+    OPEN_BASES,
+    attributes,
+    contents,
+    is_code,
+    is_open,
+    is_scalar,
+    native_base,
+    package_of,
+)
+from .rebuilding import CannotCarry
+from .source import is_own
+from .start import Origin
+from .stateless import test_for
 
 # Their objects stand for a wait or a connection, even those that can be pickled.
 LIVE_PACKAGES = {"asyncio", "concurrent", "contextvars", "queue", "socket", "thread", "threading"}
-# How far into an object to look for containers that could be carried by a dotted path.
-PART_STEPS_MAX = 3
 
-
-class CannotCarry(Exception):
-    """Says why, as what follows a variable's name."""
+Instances = dict[type, list[Any]]
 
 
 class WithoutFactory(dict):
@@ -28,30 +44,105 @@ class WithoutFactory(dict):
 class Packer(pickle.Pickler):
     def __init__(self) -> None:
         self.file = io.BytesIO()
-        self._instances: list[object] = []
+        # Those that have been met since this was last emptied.
+        self.instances: Instances = collections.defaultdict(list)
+        self._reducers: dict[type, tuple[Callable[[Any], Any] | None, bool]] = {}
         super().__init__(self.file, pickle.HIGHEST_PROTOCOL)
 
     def reducer_override(self, value: Any) -> Any:
-        if package_of(value) in LIVE_PACKAGES:
-            raise TypeError(f"it holds {describe(value)}")
-        if type(value) is collections.defaultdict and "<" in getattr(value.default_factory, "__qualname__", ""):
-            return WithoutFactory, (), None, None, iter(value.items())
-        if is_own(type(value)) and not is_scalar(value) and not isinstance(value, tuple):
-            self._instances.append(value)
-        return NotImplemented
+        cls = type(value)
+        reducer, has_fields = self._reducers.get(cls) or self._reducers.setdefault(cls, _reducer_for(value))
+        if has_fields:
+            self.instances[cls].append(value)
+        return reducer(value) if reducer else NotImplemented
 
-    def add(self, value: object) -> None:
-        """The value is followed by the project's objects in it, and by the fields of their classes."""
+    def add(self, value: object) -> Instances:
+        """The value is followed by the project's objects in it and their fields, which code of 0.5.0 reads."""
         if hides_state(value):
             raise CannotCarry("is a function with state in a cache, a closure or a default, which cannot be carried")
-        if not (is_scalar(value) or is_code(value) or can_be_filled(value)):
+        if not (is_scalar(value) or is_code(value) or is_open(value)) or package_of(value) in LIVE_PACKAGES:
             raise CannotCarry(f"is {describe(value)}, which cannot be carried")
         try:
             self.dump(value)
-            instances, self._instances = self._instances, []
-            self.dump((instances, {cls: set(fields_of(cls)) for cls in set(map(type, instances))}))
+            instances, self.instances = dict(self.instances), collections.defaultdict(list)
+            own = [cls for cls in instances if is_own(cls) and not issubclass(cls, tuple)]
+            self.dump(([it for cls in own for it in instances[cls]], {cls: set(fields_of(cls)) for cls in own}))
         except Exception as error:
             raise CannotCarry(f"cannot be carried: {error}") from None
+        return instances
+
+
+def _reducer_for(value: Any) -> tuple[Callable[[Any], Any] | None, bool]:
+    """How to save those of its class, and whether they have fields to check."""
+    cls = type(value)
+    base = native_base(cls)
+    if package_of(value) in LIVE_PACKAGES or test_for(cls) and package_of(value) != "logging":
+        raise TypeError(f"it holds {describe(value)}")
+    if cls is WithoutFactory:
+        raise CannotCarry("holds a `defaultdict` whose factory is a lambda or a local function")
+    if issubclass(cls, enum.Enum):
+        return _reduce_member, False
+    if cls is Origin or is_code(value) or package_of(value) in MODULES_OF_SCALARS:
+        return None, False
+    if base is tuple and hasattr(cls, "_fields"):
+        return _reduce_named_tuple, True
+    if cls is collections.defaultdict:
+        return _reduce_default_dict, False
+    if cls is base or cls is collections.Counter:
+        return None, False
+    if base is BaseException:
+        return lambda it: (BaseException.__new__, (type(it), *it.args), attributes(it)), True
+    if base not in OPEN_BASES or base is tuple:
+        return None, True
+    hooks = [getattr(cls, it, None) is not getattr(object, it, None) for it in ("__reduce_ex__", "__reduce__")]
+    if base is object and any(hooks) and not is_own(cls):
+        # A library says so how to find a logger or a singleton again.
+        return None, True
+    has_hooks = any(hooks) or cls.__new__ is not object.__new__ or hasattr(cls, "__setstate__")
+    has_hooks = has_hooks or getattr(cls, "__getstate__", None) is not getattr(object, "__getstate__", None)
+    has_slots = any(vars(it).get("__slots__") for it in cls.__mro__)
+    is_model = getattr(getattr(cls, "__setstate__", None), "__module__", "") == "pydantic.main"
+    return None if is_model or base is object and not has_hooks and not has_slots else _reduce_by_name, True
+
+
+def _reduce_member(member: Any) -> Any:
+    cls = type(member)
+    if cls.__members__.get(member._name_) is member:
+        # Code of 0.5.0 can call this too.
+        return getattr, (cls, member._name_)
+    names = [
+        name
+        for name, it in cls.__members__.items()
+        if isinstance(it, enum.Flag) and it in member and it.value.bit_count() == 1
+    ]
+    if not isinstance(member, enum.Flag) or rebuilding.flags(cls, names) != member:
+        raise TypeError(f"it holds a `{cls.__name__}` that has no name")
+    return rebuilding.flags, (cls, names)
+
+
+def _reduce_named_tuple(value: Any) -> Any:
+    cls = type(value)
+    values = dict(zip(cls._fields, contents(value), strict=True))
+    return rebuilding.named_tuple, (cls, values, cls._field_defaults), attributes(value) or None
+
+
+def _reduce_default_dict(value: Any) -> Any:
+    if "<" in getattr(value.default_factory, "__qualname__", ""):
+        return WithoutFactory, (), None, None, iter(value.items())
+    return NotImplemented
+
+
+def _reduce_by_name(value: Any) -> Any:
+    base, stored = native_base(type(value)), attributes(value)
+    if hasattr(value, "__setstate__") and any(package_of(it) in LIVE_PACKAGES for it in stored.values()):
+        # Its own methods may know how to do without its lock.
+        return NotImplemented
+    options: tuple[Any, ...] = ()
+    if base is collections.deque:
+        options = (), value.maxlen
+    elif base is collections.defaultdict:
+        options = (value.default_factory,)
+    return rebuilding.blank, (type(value), base, options), (stored, contents(value)), None, None, rebuilding.fill
 
 
 class Unpacker(pickle.Unpickler):
@@ -60,30 +151,30 @@ class Unpacker(pickle.Unpickler):
         self._main = main
 
     def find_class(self, module: str, name: str) -> Any:
+        if (module, name) == ("builtins", "getattr"):
+            return _attribute
         try:
             return super().find_class(self._main.__name__ if module in ("__main__", "main") else module, name)
         except (AttributeError, ImportError):
             path = name if module in ("__main__", "main") else f"{module}.{name}"
-            raise CannotCarry(f"needs `{path}`, which the new code lacks") from None
+            raise CannotCarry(f"needs `{path}`, which the code that takes it lacks") from None
 
-    def take(self) -> tuple[Any, list[object], dict[type, set[str]]]:
+    def take(self) -> Any:
         try:
-            return self.load(), *self.load()
+            return self.load()
         except CannotCarry:
             raise
         except Exception as error:
-            raise CannotCarry(f"does not fit the new code: {error!r}") from None
+            raise CannotCarry(f"does not fit the code that takes it: {error!r}") from None
+
+
+def _attribute(owner: Any, name: str) -> Any:
+    is_method = callable(getattr(owner, name, None))
+    return rebuilding.member(owner, name) if isinstance(owner, type) and not is_method else getattr(owner, name)
 
 
 def describe(value: object) -> str:
-    return f"an object of the class `{type(value).__name__}`"
-
-
-def can_be_filled(value: object) -> bool:
-    """Whether it is a container, as the project's own objects are of their attributes."""
-    if is_scalar(value) or is_code(value) or isinstance(value, tuple):
-        return False
-    return bool(family_of(value)) or is_own(type(value)) or type(value) is types.SimpleNamespace
+    return f"an object of the class `{'defaultdict' if type(value) is WithoutFactory else type(value).__name__}`"
 
 
 def why_not(value: object) -> str | None:
@@ -92,30 +183,3 @@ def why_not(value: object) -> str | None:
     except CannotCarry as error:
         return str(error)
     return None
-
-
-def parts(name: str, value: object, seen: set[int], are_empty: bool = False) -> Iterator[str]:
-    """The paths in an object that hold something and could be carried, or else the empty ones.
-
-    Those are its containers, and in one of the project's own also its scalars.
-    """
-    level = [(name, value)]
-    for _ in range(PART_STEPS_MAX):
-        holders, level = level, []
-        for path, holder in holders:
-            for key, member in (holder if isinstance(holder, dict) else attributes(holder)).items():
-                is_name = isinstance(key, str) and key.isidentifier() and not key.startswith("__")
-                if not is_name or is_code(member):
-                    continue
-                if is_scalar(member):
-                    if (type(holder) is dict or is_own(type(holder))) and bool(member) != are_empty:
-                        yield f"{path}.{key}"
-                    continue
-                if id(member) in seen:
-                    continue
-                seen.add(id(member))
-                if not family_of(member):
-                    # What a library keeps in its private objects is its own business.
-                    level += [] if key.startswith("_") else [(f"{path}.{key}", member)]
-                elif not member if are_empty else member and not why_not(member):
-                    yield f"{path}.{key}"

@@ -1,133 +1,294 @@
 """Puts carried values into the containers that the new code has made.
 
-That code has started, and may have given its empty list to anything. So each carried container is paired
-with the one in its place, if there is one, and every reference to it is pointed there.
+That code has started, and may have given its empty list to anything. So each carried container is matched with
+the one in its place, by name and type, and every reference to it is pointed there.
 """
 
 import collections
+import functools
 import io
 import pickle
-from typing import Any
+import struct
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
 
-from .kinds import attributes, family_of, is_code, is_scalar
-from .packing import CannotCarry, WithoutFactory, can_be_filled, describe
-from .project import fields_of
+from . import rebuilding, start
+from .fields import fields_of
+from .kinds import (
+    Step,
+    attributes,
+    contents,
+    family_of,
+    is_code,
+    is_open,
+    is_scalar,
+    members,
+    native_base,
+    path_to,
+    type_name,
+)
+from .packing import Packer, WithoutFactory, describe
+from .rebuilding import CannotCarry
+from .start import Origin
 
-MISSING: Any = object()
+THEIRS = "the code that takes it"
+RESHAPED = f"is held by a kept variable, and has other keys or types in {THEIRS}: put it in `drop`, and the old one stays there"
+
+
+class Match(NamedTuple):
+    """What the two codes have in one place."""
+
+    carried: Any
+    own: Any
+    origin: Origin | None
+    variable: str
+    path: str
+    # `own` is part of an object that stays as it is.
+    is_held: bool = False
+    is_in_list: bool = False
+
+    @property
+    def where(self) -> str:
+        return "" if self.path == self.variable else f" at `{self.path}`"
 
 
 class Pouring:
-    def __init__(self) -> None:
-        # By the carried object's id: it, the new code's, and the variable in which they are.
-        self._pairs: dict[int, tuple[Any, Any, str]] = {}
+    def __init__(self, is_reversed: bool) -> None:
+        self._is_reversed = is_reversed
+        # By the carried object's id: it, and the new code's that stands for it.
+        self._pairs: dict[int, tuple[Any, Any]] = {}
+        # The paths of those, by their ids.
         self._taken: dict[int, str] = {}
-        self._file = io.BytesIO()
-        self._pickler = _Redirecting(self._file, self._pairs)
+        # By variable, the carried objects whose pairs are to be filled.
+        self._fillings: dict[str, list[Any]] = collections.defaultdict(list)
+        self._edited_constants: dict[int, Any] = {}
+        self._holders: set[int] = set()
+        self._met: set[tuple[int, int]] = set()
+        self._moved: collections.deque[Match] = collections.deque()
+        self._in_lists: collections.deque[Match] = collections.deque()
+        self._packer: Packer | None = None
 
-    def pair(self, carried: Any, own: Any, variable: str, path: str) -> None:
+    def share(self, carried: Any, own: Any, path: str, named: set[int]) -> None:
+        """`carried` was part of a constant. The new code's stands for it, unless its values have been edited.
+
+        `named` has the ids of the variables' values, which are matched by their own names.
+        """
+        pairs, is_edited = {id(carried): (carried, own)}, False
+        for theirs, ours in (pending := [(carried, own)]):
+            if type(theirs) is not type(ours) and theirs is not None and ours is not None:
+                raise CannotCarry(RESHAPED)
+            if is_scalar(theirs) or is_code(theirs) or ours is None or not is_open(theirs):
+                is_edited = is_edited or not start.is_original(theirs, ours)
+                continue
+            (places, rest), (own_places, own_rest) = members(theirs), members(ours)
+            if places.keys() - own_places.keys():
+                raise CannotCarry(RESHAPED)
+            if isinstance(theirs, set):
+                is_edited, rest, own_rest = is_edited or theirs != ours, [], []
+            is_edited = is_edited or len(rest) != len(own_rest)
+            inner = [(it, own_places[step]) for step, it in places.items()]
+            for one, other in inner + (list(zip(rest, own_rest, strict=True)) if len(rest) == len(own_rest) else []):
+                if is_scalar(one) or is_code(one):
+                    pending.append((one, other))
+                elif id(one) not in pairs and id(other) not in named:
+                    pairs[id(one)] = one, other
+                    pending.append((one, other))
+        if is_edited:
+            self._edited_constants[id(own)] = carried
+        for key, (theirs, ours) in () if is_edited else pairs.items():
+            self._pairs.setdefault(key, (theirs, ours))
+            self._taken.setdefault(id(ours), path)
+
+    def share_holder(self, carried: Any, own: Any) -> None:
+        """Some parts of `carried` are kept, and the others come from the new code's object."""
+        if type(carried) is type(own) and id(carried) not in self._pairs:
+            self._pairs[id(carried)] = carried, own
+            self._holders.add(id(carried))
+
+    def match(self, it: Match) -> None:
         """Where the new code has nothing that can change, the carried value just takes its place."""
-        if is_scalar(own) or is_code(own):
-            if path == variable and own is not None and not (is_scalar(carried) or is_code(carried)):
-                raise CannotCarry(f"is {describe(carried)}, but {describe(own)} in the new code")
+        if it.own is None or not _fits(it) or is_code(it.own):
             return
-        where = "" if path == variable else f" at `{path}`"
-        if not can_be_filled(own):
-            raise CannotCarry(f"has {describe(own)}{where} in the new code, which cannot be filled")
-        if type(carried) is not type(own) and not (family_of(own) and family_of(own) is family_of(carried)):
-            raise CannotCarry(f"has {describe(carried)}{where}, but {describe(own)} in the new code")
+        if isinstance(it.own, tuple):
+            self._match_members(
+                it._replace(is_held=it.is_held or bool(it.origin and it.origin.is_shared and it.origin.is_moved))
+            )
+        elif is_scalar(it.own):
+            return
+        elif it.is_in_list:
+            self._match_in_list(it)
+        elif it.origin and it.origin.is_moved:
+            self._moved.append(it)
+        else:
+            self._pair(it)
+
+    def later(self) -> Iterator[tuple[str, Callable[[], None]]]:
+        """The rest of the matching, by variable. What the program has left in its place has had the first claim."""
+        while self._moved:
+            it = self._moved.popleft()
+            yield it.variable, functools.partial(self._match_moved, it)
+        while self._in_lists:
+            it = self._in_lists.popleft()
+            yield it.variable, functools.partial(self.match, it)
+
+    def _match_moved(self, it: Match) -> None:
+        """The program has put another object in this place. Whoever else held the first one keeps that."""
+        if id(it.carried) in self._pairs or not is_open(it.own):
+            return
+        if (
+            it.is_held
+            or it.origin
+            and it.origin.is_shared
+            or id(it.own) in self._taken
+            or id(it.own) in self._edited_constants
+        ):
+            self._match_members(it._replace(is_held=True))
+        else:
+            self._pair(it)
+
+    def _match_in_list(self, it: Match) -> None:
+        """A list's items have no names, so they get new keys, but nothing is poured into them."""
+        if id(it.carried) not in self._pairs and is_open(it.own):
+            self._match_members(it)
+
+    def _pair(self, it: Match) -> None:
+        carried, own = it.carried, it.own
         if id(carried) in self._pairs and self._pairs[id(carried)][1] is own:
-            return
+            if id(carried) not in self._holders:
+                return
+            # It is kept whole under this name.
+            self._holders.remove(id(carried))
+            del self._pairs[id(carried)]
         if id(carried) in self._pairs or id(own) in self._taken:
             other = self._taken.get(id(own)) or self._taken[id(self._pairs[id(carried)][1])]
-            raise CannotCarry(f"has the same object{where} as `{other}` in only one of the two codes")
-        if isinstance(own, collections.deque) and len(carried) > (own.maxlen or len(carried)):
-            raise CannotCarry(f"has {len(carried)} items{where}, and the new code takes {own.maxlen}")
-        self._pairs[id(carried)], self._taken[id(own)] = (carried, own, variable), path
-        members = [(attributes(carried), attributes(own))]
-        for theirs, ours in members + ([(carried, own)] if isinstance(own, dict) else []):
-            for key in [it for it in ours if it in theirs and not str(it).startswith("__")]:
-                self.pair(theirs[key], ours[key], variable, f"{path}.{key}")
+            raise CannotCarry(f"has the same object{it.where} as `{other}` in only one of the two codes")
+        if not is_open(own):
+            raise CannotCarry(f"has {describe(own)}{it.where} in {THEIRS}, which cannot be filled")
+        if isinstance(own, collections.deque) and own.maxlen is not None and len(carried) > own.maxlen:
+            raise CannotCarry(f"has {len(carried)} items{it.where}, and {THEIRS} has room for {own.maxlen}")
+        self._pairs[id(carried)], self._taken[id(own)] = (carried, own), it.path
+        if self._edited_constants.get(id(own)) is not carried:
+            self._fillings[it.variable].append(carried)
+            self._match_members(it._replace(is_held=False))
 
-    def adapt(self, instance: object, old_fields: set[str]) -> None:
-        """Refuses an object that the new code would misread, and gives it the defaults of new fields."""
-        cls, has = type(instance), attributes(instance)
-        fields = fields_of(cls)
-        for name in sorted(old_fields & has.keys() - fields.keys()):
-            raise CannotCarry(f"holds a `{cls.__name__}` with `{name}`, which the new class lacks")
-        own = attributes(self._pairs[id(instance)][1]) if id(instance) in self._pairs else {}
-        for name, is_there_at_once in fields.items():
-            if is_there_at_once and name not in old_fields and name not in has and name not in own:
-                if (default := _default(cls, name)) is not MISSING:
-                    object.__setattr__(instance, name, default)
-                elif not hasattr(instance, name):
-                    raise CannotCarry(f"holds a `{cls.__name__}` without `{name}`, which has no default")
+    def _match_members(self, it: Match) -> None:
+        carried, own, origin = it.carried, it.own, it.origin
+        if (id(carried), id(own)) in self._met:
+            return
+        self._met.add((id(carried), id(own)))
+        if origin and isinstance(own, list) and len(own) == len(origin.items):
+            for index, ((item, first), ours) in enumerate(zip(origin.items, contents(own), strict=True)):
+                if first and type(item) is type(ours):
+                    self._in_lists.append(Match(item, ours, first, it.variable, f"{it.path}[{index}]", is_in_list=True))
+        ours, at_first = _places(own), origin and origin.places or {}
+        theirs = _places(carried) if ours or at_first else {}
+        if type(own) is tuple and len(ours) != len(theirs):
+            if len(at_first) == len(theirs) and theirs:
+                raise CannotCarry(f"has {len(theirs)} items{it.where}, but {len(ours)} in {THEIRS}")
+            return
+        added = [step for step in ours if step not in theirs and step not in at_first]
+        for step, first in () if isinstance(own, tuple) else at_first.items():
+            if first and step in theirs and step not in ours and not _is_field(own, step):
+                self._remove(it, step, first, bool(added))
+            elif added and step not in theirs and step not in ours:
+                raise CannotCarry(
+                    f"has had `{path_to(it.path, step)}` removed, which `{path_to(it.path, added[0])}` may be in {THEIRS}"
+                )
+        for step in added:
+            if not step[0] and not (origin and origin.places is not None):
+                raise CannotCarry(
+                    f"lacks `{path_to(it.path, step)}`, and its code cannot tell whether that is new or has been removed; "
+                    f"add it in a later release, or keep the parts of `{it.path}` and drop the rest"
+                )
+            self._give_first(it, step, ours[step])
+        for step in [step for step in ours if step in theirs]:
+            inner = it._replace(
+                carried=theirs[step], own=ours[step], origin=at_first.get(step), path=path_to(it.path, step)
+            )
+            is_no_state = (
+                inner.origin and inner.origin.is_same and is_scalar(inner.carried) and not isinstance(own, tuple)
+            )
+            if is_no_state and type(inner.carried) is not type(inner.own):
+                self._give_first(it, step, inner.own)
+            else:
+                self.match(inner)
+
+    def _remove(self, it: Match, step: Step, first: Origin, may_be_renamed: bool) -> None:
+        """The old code began with this member, and the new does not."""
+        if first.is_same:
+            (object.__delattr__ if step[0] else native_base(type(it.carried)).__delitem__)(it.carried, step[1])
+        elif may_be_renamed or not self._is_reversed:
+            remedy = f"to leave it behind, keep the other parts of `{it.path}` and drop the rest"
+            raise CannotCarry(f"has `{path_to(it.path, step)}`, which {THEIRS} lacks; {remedy}")
+
+    def _give_first(self, it: Match, step: Step, first: Any) -> None:
+        if not is_scalar(first):
+            self._pairs.setdefault(id(first), (first, first))
+        (object.__setattr__ if step[0] else native_base(type(it.carried)).__setitem__)(it.carried, step[1], first)
 
     def stage(self, variable: str, value: object) -> None:
-        """Copies a variable's value, and what its containers are to hold. All must have been paired."""
-        pairs = [(it, own) for it, own, owner in self._pairs.values() if owner == variable]
+        """Copies a variable's value, and what its containers are to hold. All must have been matched."""
+        if not self._packer:
+            # What has a pair counts as saved already. That needs no call in Python for each object.
+            self._packer = Packer()
+            self._packer.memo = {key: (index, it) for index, (key, (it, _)) in enumerate(self._pairs.items())}  # type: ignore[assignment]
         try:
-            self._pickler.dump((value, [(it, _contents(it), attributes(it), _added(it, own)) for it, own in pairs]))
+            self._packer.dump((value, [(it, (attributes(it), contents(it))) for it in self._fillings[variable]]))
         except CannotCarry:
             raise
         except Exception as error:
-            raise CannotCarry(f"does not fit the new code: {error!r}") from None
+            raise CannotCarry(f"does not fit {THEIRS}: {error!r}") from None
 
     def pour(self, count: int) -> list[Any]:
         """Fills the containers, and returns the values in the order in which they were staged."""
-        unpickler = _Redirected(io.BytesIO(self._file.getvalue()), self._pairs)
-        staged = [unpickler.load() for _ in range(count)]
-        for own, contents, members, added in [it for _, fillings in staged for it in fillings]:
-            if contents is not None:
-                own.clear()
-                if isinstance(own, dict):
-                    for key, item in contents:
-                        own[key] = item
-                else:
-                    (own.update if isinstance(own, set) else own.extend)(contents)
-            for name in attributes(own).keys() - members.keys() - added:
+        owns = [own for _, own in self._pairs.values()]
+        remember = pickle.BINPERSID + pickle.MEMOIZE + pickle.POP
+        preamble = b"".join(pickle.BININT + struct.pack("<i", it) + remember for it in range(len(owns)))
+        data = self._packer.file.getvalue() if self._packer else b""
+        unpickler = _Redirected(io.BytesIO(preamble + pickle.NONE + pickle.STOP + data), owns)
+        staged = [unpickler.load() for _ in range(count + 1)][1:]
+        fillings = [it for _, fillings in staged for it in fillings]
+        # An object's attributes may decide its hash, so they come before the containers that hold it.
+        for own, state in sorted(fillings, key=lambda it: bool(family_of(it[0]))):
+            for name in attributes(own).keys() - state[0].keys():
                 object.__delattr__(own, name)
-            for name, member in members.items():
-                object.__setattr__(own, name, member)
+            rebuilding.fill(own, state)
         return [value for value, _ in staged]
 
 
-def _contents(value: Any) -> list[Any] | None:
-    return list(value.items() if isinstance(value, dict) else value) if family_of(value) else None
+def _fits(it: Match) -> bool:
+    """False if the program itself has put a value of another type there, or if the types are as good as each other."""
+    carried, own = it.carried, it.own
+    cls = collections.defaultdict if type(carried) is WithoutFactory else type(carried)
+    if cls is type(own):
+        return True
+    if it.origin.type == type_name(type(own)) if it.origin else carried is None:
+        return False
+    if cls is int and type(own) is float or is_code(carried) and is_code(own):
+        return False
+    if family_of(own) and family_of(own) is family_of(carried) and cls is native_base(cls):
+        return True
+    raise CannotCarry(f"has {describe(carried)}{it.where}, but {describe(own)} in {THEIRS}")
 
 
-def _added(carried: object, own: object) -> set[str]:
-    """The attributes that only the new code's object has. It keeps them."""
-    return attributes(own).keys() - attributes(carried).keys()
+def _places(value: object) -> dict[Step, Any]:
+    found = (
+        members(value)[0]
+        if isinstance(value, (dict, tuple))
+        else {(True, name): it for name, it in attributes(value).items()}
+    )
+    return {step: it for step, it in found.items() if not (step[0] and step[1].startswith("__"))}
 
 
-def _default(cls: type, name: str) -> object:
-    """A dataclass's or a pydantic model's, if that is not simply a class attribute."""
-    field = getattr(cls, "__dataclass_fields__", {}).get(name)
-    if field and callable(field.default_factory):
-        return field.default_factory()
-    if field and type(field.default).__name__ != "_MISSING_TYPE":
-        return field.default
-    field = getattr(cls, "__pydantic_fields__", {}).get(name)
-    return field.get_default(call_default_factory=True) if field and not field.is_required() else MISSING
-
-
-class _Redirecting(pickle.Pickler):
-    def __init__(self, file: io.BytesIO, pairs: dict[int, Any]) -> None:
-        super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self._pairs = pairs
-
-    def persistent_id(self, value: object) -> int | None:
-        if id(value) in self._pairs:
-            return id(value)
-        if type(value) is WithoutFactory:
-            raise CannotCarry("holds a `defaultdict` whose factory is a lambda or a local function")
-        return None
+def _is_field(own: object, step: Step) -> bool:
+    """Whether the new class has it, though it sets it only later."""
+    return step[0] and step[1] in fields_of(type(own))
 
 
 class _Redirected(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO, pairs: dict[int, Any]) -> None:
+    def __init__(self, file: io.BytesIO, owns: list[Any]) -> None:
         super().__init__(file)
-        self._pairs = pairs
+        self._owns = owns
 
-    def persistent_load(self, key: int) -> object:
-        return self._pairs[key][1]
+    def persistent_load(self, index: int) -> object:
+        return self._owns[index]

@@ -1,37 +1,17 @@
 """The project's own modules, which of their names are variables, and where a dotted path leads."""
 
-import functools
+import ast
 import importlib
-import itertools
 import os
 import sys
 import types
-from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from . import source
+from . import source, start
 from .hidden import hides_state, state_in
 from .kinds import attributes, is_code, is_scalar
-from .source import is_as_written, module_of
-
-Namespace = dict[str, Any]
-
-_modules_of_build = 0
-# What each module's names stood for before the first user came, by the id of its namespace.
-_at_first: dict[int, Namespace] | None = None
-
-
-def note_start() -> None:
-    global _modules_of_build
-    _modules_of_build = len(sys.modules)
-
-
-def note_first_user() -> None:
-    """With this, a name that is assigned in a way that the text does not show is no constant."""
-    global _at_first
-    if _at_first is None:
-        later = itertools.islice(sys.modules.values(), _modules_of_build, None)
-        _at_first = {id(it): dict(it) for it in _own([sys.modules["__main__"], *later])}
+from .source import module_of, own_namespaces
+from .stateless import is_stateless
 
 
 def dotted(*steps: str) -> str:
@@ -42,34 +22,6 @@ def is_within(path: str, outer: str) -> bool:
     return path == outer or path.startswith(outer + ".")
 
 
-def _own(modules: Iterable[object]) -> Iterator[Namespace]:
-    for module in modules:
-        if issubclass(type(module), types.ModuleType):
-            # To ask a lazy module for an attribute would load it.
-            namespace = object.__getattribute__(module, "__dict__")
-            if module_of(namespace.get("__file__")) is not None:
-                yield namespace
-
-
-def is_own(cls: type) -> bool:
-    return _class_source(cls) is not None
-
-
-@functools.cache
-def _class_source(cls: type) -> source.Source | None:
-    return next((source.source_of(it["__file__"]) for it in _own([sys.modules.get(cls.__module__)])), None)
-
-
-def fields_of(cls: type) -> dict[str, bool]:
-    """The attributes that the project gives its instances, and whether each has them from the start."""
-    fields: dict[str, bool] = {}
-    for base in cls.__mro__:
-        if text := _class_source(base):
-            for name, is_there in text.fields.get(base.__qualname__.replace(".<locals>", ""), {}).items():
-                fields[name] = fields.get(name, False) or is_there
-    return fields
-
-
 class Place(NamedTuple):
     """Where a value is. `name` begins with the module that has it, and not with one that imports it."""
 
@@ -78,6 +30,8 @@ class Place(NamedTuple):
     holder: Any
     key: str
     value: Any
+    # What start.py has noted of it.
+    first: Any
 
 
 class Project:
@@ -86,40 +40,80 @@ class Project:
         self._list_modules()
 
     def _list_modules(self) -> None:
-        own = _own([*sys.modules.values(), self.main])
-        self.modules = {module_of(it["__file__"]) or "": it for it in own}
+        own = {id(it): it for it in own_namespaces(sys.modules.values()) if module_of(it["__file__"])}
+        # A file that is imported under two names has run twice.
+        self.copies = [(module_of(it["__file__"]) or "", it) for it in [*own.values(), vars(self.main)]]
+        self.modules = dict(self.copies)
         self.sources = {name: source.read(it["__file__"]) for name, it in self.modules.items()}
+        # A package in a folder on `sys.path` is imported without that folder's name.
+        self._by_import = {it["__name__"]: name for name, it in self.copies if it["__name__"] not in self.modules}
+        held = [
+            (start.of_module(namespace).get(name), it) for _, namespace in self.copies for name, it in namespace.items()
+        ]
+        self.values = {id(it) for _, it in held}
+        # The ids of the objects that have been in one variable since the start. That answers for them.
+        self.named = {id(it) for first, it in held if type(first) is start.First and start.is_original(first, it)}
 
-    def load_module_of(self, path: str) -> None:
-        """New code may import a module only when it first needs it."""
+    def load_module_of(self, path: str, imported_as: dict[str, str]) -> str | None:
+        """New code may import a module only when it first needs it. Returns why it cannot be loaded."""
         steps = path.split(".")
+        folders = {os.path.join(os.path.abspath(it), "") for it in sys.path if isinstance(it, str)}
+        folders = {it for it in folders if it.startswith(source.root)}
         for count in range(len(steps) - 1, 0, -1):
-            name, file = ".".join(steps[:count]), source.root + "/".join(steps[:count])
-            if name != "main" and any(map(os.path.isfile, [f"{file}.py", f"{file}/__init__.py"])):
-                importlib.import_module(name)
-                return self._list_modules()
+            for folder in sorted(folders):
+                file = folder + "/".join(steps[:count])
+                module = module_of(f"{file}.py")
+                if module and any(map(os.path.isfile, [f"{file}.py", f"{file}/__init__.py"])):
+                    names = {file.removeprefix(it).replace("/", ".") for it in folders if file.startswith(it)}
+                    names = names & {imported_as[module]} if module in imported_as else names
+                    if module not in self.modules:
+                        if len(names) != 1:
+                            return "is in a module that the new code has not loaded: import that as it starts"
+                        importlib.import_module(names.pop())
+                        self._list_modules()
+                    return None
+        return None
 
     def find(self, path: str) -> Place | str | None:
         """A text says which variable lacks the rest of the path. With None, there is no such variable."""
         steps = path.split(".")
         for count in reversed(range(len(steps))):
             module, name = ".".join(steps[:count]), steps[count]
+            module = self._by_import.get(module, module)
             if name in self.modules.get(module, ()):
                 break
         else:
             return None
         module, name = self.origin(module, name)
         variable, namespace = dotted(module, name), self.modules[module]
-        place = Place(variable, variable, namespace, name, namespace[name])
+        place = Place(variable, variable, namespace, name, namespace[name], self._first(module, namespace, name))
         for step in steps[count + 1 :]:
             holder = place.value
             if isinstance(holder, types.ModuleType) and step not in vars(holder):
                 return None
-            members = holder if isinstance(holder, dict) else attributes(holder)
-            if step not in members:
+            is_key = isinstance(holder, dict) and step in holder
+            held = holder if is_key else attributes(holder)
+            if step not in held:
                 return place.name
-            place = Place(f"{place.name}.{step}", variable, holder, step, members[step])
+            first = start.of_code(holder).get(step, start.at(place.first, (not is_key, step)))
+            place = Place(f"{place.name}.{step}", variable, holder, step, held[step], first)
         return place
+
+    def _first(self, module: str, namespace: dict[str, Any], name: str) -> Any:
+        """For one that came after the start, its literal tells."""
+        first = start.of_module(namespace).get(name, start.UNKNOWN)
+        initial = self.sources[module].initial.get(name)
+        try:
+            return start.copy(ast.literal_eval(initial)) if first is start.UNKNOWN and initial else first
+        except (ValueError, TypeError):
+            return first
+
+    def has_run_twice(self, place: Place) -> bool:
+        module = place.variable.rpartition(".")[0]
+        return sum(name == module for name, _ in self.copies) > 1
+
+    def is_unchanged(self, first: Any, value: object) -> bool:
+        return start.Comparison(self.named).is_same(first, value)
 
     def covers(self, entry: str, path: str) -> bool:
         """A variable does not stand for the module of the same name, as `agent` might for agent.py."""
@@ -139,6 +133,7 @@ class Project:
             level, other, member = text.imported[name]
             package = self.modules[module].get("__package__") or ""
             other = dotted(package.rsplit(".", level - 1)[0], other) if level else other
+            other = self._by_import.get(other, other)
             if not other or member not in self.modules.get(other, ()):
                 break
             module, name = other, member
@@ -151,38 +146,49 @@ class Project:
                 for name in self.sources[module].imported.keys() & namespace.keys():
                     if dotted(*self.origin(module, name)) == place.name:
                         namespace[name] = value
-        if isinstance(place.holder, dict):
-            place.holder[place.key] = value
+        if isinstance(place.holder, dict) and place.key in place.holder:
+            dict.__setitem__(place.holder, place.key, value)
         elif isinstance(place.holder, (type, types.ModuleType)):
             setattr(place.holder, place.key, value)
         else:
             object.__setattr__(place.holder, place.key, value)
 
-    def variables(self) -> tuple[dict[str, Any], list[str]]:
-        """All that may be state, and the names of the constants."""
-        variables, constants = {}, []
+    def variables(self) -> tuple[dict[str, Place], dict[str, Any]]:
+        """All that has changed since the start, or cannot be shown not to have, and the constants."""
+        variables, constants = {}, {}
         assigned_from_outside = self._assigned_from_outside()
         assigned = {it for text in self.sources.values() for it in text.attributes}
-        for module, namespace in self.modules.items():
-            text = self.sources[module]
-            at_first = (_at_first or {}).get(id(namespace), namespace)
+
+        def add(place: Place, is_constant: bool = False) -> None:
+            if is_constant or self.is_unchanged(place.first, place.value) and not is_stateless(place.value):
+                constants[place.name] = place.value
+            else:
+                variables[place.name] = place
+
+        for module, namespace in self.copies:
+            text, at_first = self.sources[module], start.of_module(namespace)
             for name, value in list(namespace.items()):
                 path = dotted(module, name)
-                if name.startswith("__") and name.endswith("__") or isinstance(value, types.ModuleType):
+                if name.startswith("__") and name.endswith("__") or issubclass(type(value), types.ModuleType):
                     continue
-                was = at_first.get(name, value if name in text.assigned or "*" in text.imported else None)
-                is_fixed = name in text.defined or name in text.imported
-                has_changed = was is not value and not (is_fixed and name not in at_first)
-                if name in text.rebound or path in assigned_from_outside or has_changed:
-                    variables[path] = value
+                is_foreign = name not in text.assigned and (name in text.imported or "*" in text.imported)
+                if name in at_first:
+                    is_bound_anew = not start.is_original(at_first[name], value)
+                else:
+                    is_written = is_foreign or name in text.assigned or name in text.defined
+                    is_bound_anew = name in text.rebound or path in assigned_from_outside or not is_written
+                place = Place(path, path, namespace, name, value, self._first(module, namespace, name))
+                if is_bound_anew:
+                    add(place)
                 elif name in text.defined:
-                    variables.update((dotted(module, it), held) for it, held in state_in(name, value, text, assigned))
-                elif name not in text.assigned and (name in text.imported or "*" in text.imported):
+                    for inner, held in state_in(name, value, text, assigned):
+                        found = self.find(dotted(module, inner))
+                        first = found.first if isinstance(found, Place) and not hides_state(held) else start.UNKNOWN
+                        add(Place(dotted(module, inner), path, None, inner, held, first))
+                elif is_foreign or is_code(value) and not hides_state(value) and not start.wraps_objects(value):
                     continue
-                elif is_scalar(value) or name.isupper() and is_as_written(text.initial.get(name), value):
-                    constants.append(path)
-                elif not is_code(value) or hides_state(value):
-                    variables[path] = value
+                else:
+                    add(place, is_scalar(value))
         return variables, constants
 
     def _assigned_from_outside(self) -> set[str]:
@@ -190,7 +196,7 @@ class Project:
         paths: set[str] = set()
         for module, text in self.sources.items():
             for owner, name in text.attributes:
-                others = [module_of(it["__file__"]) for it in _own([self.modules[module].get(owner)])]
+                others = [module_of(it["__file__"]) for it in own_namespaces([self.modules[module].get(owner)])]
                 others += [it for it in self.modules if it.rpartition(".")[2] == owner]
                 paths.update(dotted(it or "", name) for it in others)
         return paths

@@ -3,12 +3,25 @@
 import ast
 import functools
 import os
+import sys
+import types
 from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 root = "/app/"
 
 FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
 CONSTRUCTORS = ("__init__", "__post_init__")
+
+
+class Written(NamedTuple):
+    """What a class's text says of one attribute of its instances."""
+
+    is_there_at_once: bool = False
+    # It is declared, or a constructor sets it once, whatever its arguments are.
+    is_sure: bool = False
+    annotation: ast.expr | None = None
+    first: ast.expr | None = None
 
 
 class Source:
@@ -33,8 +46,10 @@ class Source:
         # The default arguments, likewise.
         self.defaults: dict[tuple[int, str], list[ast.expr]] = {}
         self.nonlocals: set[str] = set()
-        # By class: its instances' attributes, and whether each instance has them from the start.
-        self.fields: dict[str, dict[str, bool]] = {}
+        # The first and last line of each loop.
+        self.loops: list[tuple[int, int]] = []
+        # By class and name.
+        self.fields: dict[str, dict[str, Written]] = {}
         self._read(ast.parse(text, path).body, (), False)
 
     def _read(self, body: Iterable[ast.AST], scope: tuple[ast.AST, ...], repeats: bool) -> None:
@@ -57,14 +72,17 @@ class Source:
                 level, module = getattr(node, "level", 0), getattr(node, "module", None) or ""
                 for it in node.names:
                     self.imported[it.asname or it.name] = level, module, it.name
+            elif isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
+                self.loops.append((node.lineno, node.end_lineno or node.lineno))
             for target in _targets(node):
-                self._assign(target, node, scope, path, repeats)
+                self._assign(target, node, scope, path, repeats or isinstance(node, ast.AugAssign))
             for part in ("body", "handlers", "cases", "orelse", "finalbody"):
                 self._read(getattr(node, part, ()), scope, repeats or isinstance(node, ast.While))
 
     def _assign(
         self, target: ast.AST, node: ast.AST, scope: tuple[ast.AST, ...], path: list[str], repeats: bool
     ) -> None:
+        value = _value_of(target, node)
         if isinstance(target, ast.Attribute):
             owner = getattr(target.value, "id", None) or getattr(target.value, "attr", "")
             if not owner and getattr(getattr(target.value, "func", None), "id", "") != "type":
@@ -73,22 +91,57 @@ class Source:
             classes = [at for at, it in enumerate(scope[:-1]) if isinstance(it, ast.ClassDef)]
             if owner == "self" and classes:
                 at = classes[-1] + 1
-                self._add_field(path[:at], target.attr, path[at] in CONSTRUCTORS)
+                function = scope[at]
+                is_first = path[at] in CONSTRUCTORS and isinstance(function, FUNCTIONS)
+                written = _set_by(function, node, value) if is_first else Written()  # type: ignore[arg-type]
+                self._add_field(path[:at], target.attr, written)
         elif isinstance(target, ast.Name) and all(isinstance(it, ast.ClassDef) for it in scope):
-            if getattr(node, "targets", [getattr(node, "target", None)]) == [target]:
-                if isinstance(node, (ast.Assign, ast.AnnAssign)) and node.value:
-                    self.initial[".".join([*path, target.id])] = node.value
+            if value:
+                self.initial[".".join([*path, target.id])] = value
             if not scope:
                 self.assigned.add(target.id)
                 self.rebound.update([target.id] if repeats else [])
             elif isinstance(node, ast.AnnAssign):
-                self._add_field(path, target.id, True)
+                self._add_field(path, target.id, Written(True, True, node.annotation))
 
-    def _add_field(self, owner: list[str], name: str, is_there_at_once: bool) -> None:
+    def _add_field(self, owner: list[str], name: str, written: Written) -> None:
         if name.startswith("__") and not name.endswith("__"):
             name = f"_{owner[-1].lstrip('_')}{name}"
         fields = self.fields.setdefault(".".join(owner), {})
-        fields[name] = fields.get(name, False) or is_there_at_once
+        earlier = fields.get(name, Written())
+        if earlier.is_there_at_once and written.is_there_at_once:
+            is_declared = earlier.annotation and earlier.is_sure and not earlier.first
+            first = written.first if is_declared else None
+            fields[name] = Written(True, earlier.is_sure, earlier.annotation or written.annotation, first)
+        elif not earlier.is_there_at_once:
+            fields[name] = written
+
+
+def _set_by(constructor: ast.FunctionDef | ast.AsyncFunctionDef, node: ast.AST, value: ast.expr | None) -> Written:
+    """A parameter stands for its annotation and its default."""
+    annotation, arguments = getattr(node, "annotation", None), constructor.args
+    positional = [*arguments.posonlyargs, *arguments.args]
+    defaults = [*[None] * (len(positional) - len(arguments.defaults)), *arguments.defaults, *arguments.kw_defaults]
+    for parameter, default in zip([*positional, *arguments.kwonlyargs], defaults, strict=True):
+        if isinstance(value, ast.Name) and value.id == parameter.arg:
+            annotation, value = annotation or parameter.annotation, default
+            break
+    is_sure = node in constructor.body
+    return Written(True, is_sure, annotation, value if is_sure else None)
+
+
+def _value_of(target: ast.AST, node: ast.AST) -> ast.expr | None:
+    """What the statement assigns to that target, also in `a, b = 1, 2`."""
+    if not isinstance(node, (ast.Assign, ast.AnnAssign)):
+        return None
+    for whole in node.targets if isinstance(node, ast.Assign) else [node.target]:
+        if whole is target:
+            return node.value
+        if isinstance(whole, ast.Tuple) and isinstance(node.value, ast.Tuple) and target in whole.elts:
+            parts = [*whole.elts, *node.value.elts]
+            if len(whole.elts) == len(node.value.elts) and not any(isinstance(it, ast.Starred) for it in parts):
+                return node.value.elts[whole.elts.index(target)]
+    return None
 
 
 def _targets(node: ast.AST) -> Iterator[ast.AST]:
@@ -117,6 +170,24 @@ def module_of(file: object) -> str | None:
         return None
     name = path[len(root) : -len(".py")].removesuffix("/__init__").replace("/", ".")
     return "" if name == "main" else name
+
+
+def own_namespaces(modules: Iterable[object]) -> Iterator[dict[str, Any]]:
+    for module in modules:
+        if issubclass(type(module), types.ModuleType):
+            # To ask a lazy module for an attribute would load it.
+            namespace = object.__getattribute__(module, "__dict__")
+            if module_of(namespace.get("__file__")) is not None:
+                yield namespace
+
+
+def is_own(cls: type) -> bool:
+    return _is_own_module(cls.__module__)
+
+
+@functools.cache
+def _is_own_module(name: str) -> bool:
+    return any(own_namespaces([sys.modules.get(name)]))
 
 
 def source_of(file: str) -> Source | None:

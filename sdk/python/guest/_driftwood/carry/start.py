@@ -1,0 +1,253 @@
+"""What the project's variables held when the program started, which tells state from constants.
+
+The start ends when the program first listens or connects, since until then nobody has told it anything.
+The copy shares scalars and code with the program, and keeps none of its other objects alive.
+"""
+
+import functools
+import itertools
+import sys
+import types
+from typing import Any, NamedTuple
+
+from .hidden import hides_state
+from .kinds import (
+    Step,
+    attributes,
+    contents,
+    family_of,
+    is_code,
+    is_open,
+    is_scalar,
+    members,
+    type_name,
+)
+from .source import is_own, own_namespaces
+from .stateless import is_stateless, test_for
+
+# What lies beyond these is not copied, and so cannot be shown to be unchanged.
+MEMBERS_MAX = 20_000
+DEPTH_MAX = 24
+LIBRARY_DEPTH_MAX = 3
+LIBRARY_OBJECTS_MAX = 200
+
+UNKNOWN: Any = object()
+PLAIN = {type(None), bool, int, float, str, bytes}
+
+_modules_of_build = 0
+# By the id of a module's namespace, or of a class or function.
+_copies: dict[int, dict[str, Any]] | None = None
+
+
+class Origin(NamedTuple):
+    """What the new code is told of one place at the old code's start. **States have these by position.**"""
+
+    type: str
+    # The program has put another object there.
+    is_moved: bool
+    # The first one had other holders.
+    is_shared: bool
+    is_same: bool
+    places: "dict[Step, Origin | None] | None"
+    # A list's first items, each with its object if that is still in the list.
+    items: "list[tuple[Any, Origin | None]]"
+
+
+class First:
+    """One object as it was. Without `places`, its inside is unknown."""
+
+    __slots__ = ("type", "address", "places", "rest", "is_shared", "is_variable")
+
+    def __init__(self, value: object, address: int | None) -> None:
+        self.type, self.address = type(value), address
+        self.places: dict[Step, Any] | None = None
+        self.rest: list[Any] = []
+        self.is_shared = self.is_variable = False
+
+
+def wraps_objects(value: object) -> bool:
+    return type(value) is functools.partial or type(value) is types.MethodType
+
+
+def _members(value: Any) -> tuple[dict[Step, Any], list[Any]] | None:
+    if type(value) is functools.partial:
+        return {}, [value.func, *value.args, *value.keywords.values()]
+    if type(value) is types.MethodType:
+        return {}, [value.__func__, value.__self__]
+    if type(value) is bytearray:
+        return {}, [bytes(value)]
+    if type(value) is set and all(map(is_scalar, value)):
+        return {}, [frozenset(value)]
+    if test_for(type(value)):
+        # Only a subclass of the project's can have added state.
+        public = {(True, name): it for name, it in attributes(value).items() if not name.startswith("_")}
+        return public if is_own(type(value)) else {}, []
+    return members(value) if is_open(value) else None
+
+
+class _Copier:
+    def __init__(self, has_addresses: bool) -> None:
+        self._has_addresses = has_addresses
+        self._made: dict[int, First] = {}
+        self._members_left = self._library_objects_left = 0
+
+    def declare(self, value: object) -> Any:
+        """Variables come first, so that each is copied within its own limits."""
+        if _is_leaf(value):
+            return value
+        first = self._made.get(id(value))
+        if first:
+            first.is_shared = True
+        first = first or self._made.setdefault(id(value), First(value, id(value) if self._has_addresses else None))
+        first.is_variable = True
+        return first
+
+    def fill(self, first: Any, value: object) -> Any:
+        if type(first) is First and first.places is None:
+            self._members_left, self._library_objects_left = MEMBERS_MAX, LIBRARY_OBJECTS_MAX
+            self._fill(first, value, 0, 0)
+        return first
+
+    def _copy(self, value: object, depth: int, library_depth: int) -> Any:
+        if _is_leaf(value):
+            return value
+        if first := self._made.get(id(value)):
+            first.is_shared = True
+            return first
+        first = self._made[id(value)] = First(value, id(value) if self._has_addresses else None)
+        self._fill(first, value, depth, library_depth)
+        return first
+
+    def _fill(self, first: First, value: Any, depth: int, library_depth: int) -> None:
+        is_container = bool(family_of(value)) or first.type is tuple
+        if not is_container and not is_own(first.type):
+            library_depth += 1
+            self._library_objects_left -= 1
+            if library_depth > LIBRARY_DEPTH_MAX or self._library_objects_left < 0:
+                return
+        try:
+            if depth > DEPTH_MAX or first.type in (dict, list, set, tuple) and len(value) > self._members_left:
+                return
+            found = _members(value)
+        except Exception:
+            # This must never be the end of a program.
+            return
+        if found and len(found[0]) + len(found[1]) <= self._members_left:
+            self._members_left -= len(found[0]) + len(found[1])
+            first.places = {step: self._copy(it, depth + 1, library_depth) for step, it in found[0].items()}
+            first.rest = [self._copy(it, depth + 1, library_depth) for it in found[1]]
+
+
+def _is_leaf(value: object) -> bool:
+    return type(value) in PLAIN or is_scalar(value) or is_code(value) and not wraps_objects(value)
+
+
+def copy(value: object) -> Any:
+    """Any object with equal contents is the same as this."""
+    copier = _Copier(has_addresses=False)
+    first = copier.fill(copier.declare(value), value)
+    if type(first) is First:
+        first.is_variable = False
+    return first
+
+
+def note_build() -> None:
+    global _modules_of_build
+    _modules_of_build = len(sys.modules)
+
+
+def note() -> None:
+    global _copies
+    if _copies is not None:
+        return
+    _copies = {}
+    later = list(itertools.islice(sys.modules.values(), _modules_of_build, None))
+    holders: dict[int, dict[str, Any]] = {}
+    for namespace in own_namespaces([sys.modules["__main__"], *later]):
+        holders[id(namespace)] = dict(namespace)
+        for it in holders[id(namespace)].values():
+            if issubclass(type(it), (type, types.FunctionType)) and it.__module__ == namespace.get("__name__"):
+                holders[id(it)] = dict(vars(it))
+    copier, values = _Copier(has_addresses=True), []
+    for holder, held in holders.items():
+        names = [it for it in held if not (str(it).startswith("__") and it.endswith("__"))]
+        _copies[holder] = {name: copier.declare(held[name]) for name in names}
+        values += [(_copies[holder][name], held[name]) for name in names]
+    for first, value in values:
+        copier.fill(first, value)
+
+
+def of_module(namespace: dict[str, Any]) -> dict[str, Any]:
+    return (_copies or {}).get(id(namespace), {})
+
+
+def of_code(value: object) -> dict[str, Any]:
+    return (_copies or {}).get(id(value), {}) if is_code(value) else {}
+
+
+def at(first: Any, step: Step) -> Any:
+    return (first.places or {}).get(step, UNKNOWN) if type(first) is First else UNKNOWN
+
+
+def is_original(first: Any, value: object) -> bool:
+    """Whether it is the object that was there, whatever that holds now."""
+    if type(first) is First:
+        return first.type is type(value) and first.address in (None, id(value))
+    if first is value or type(first) is not type(value) or first is UNKNOWN or is_code(first):
+        return first is value
+    # `==` takes 1.0 for 1 and -0.0 for 0.0, and holds no NaN equal.
+    return bool(first == value) if type(first) in (str, bytes, int, frozenset) else repr(first) == repr(value)
+
+
+class Comparison:
+    def __init__(self, named: set[int]) -> None:
+        """`named` has the ids of the variables' values. Each answers for itself, wherever else it is held."""
+        self._named = named
+        # The objects that have been met, by the ids of their copies.
+        self.met: dict[int, Any] = {}
+
+    def is_same(self, first: Any, value: object) -> bool:
+        if not is_original(first, value):
+            return False
+        if type(first) is not First:
+            return type(value) in PLAIN or not hides_state(value)
+        if id(first) in self.met:
+            return self.met[id(first)] is value
+        self.met[id(first)] = value
+        if first.places is None or test_for(first.type) and not is_stateless(value):
+            return False
+        places, rest = _members(value) or ({}, [])
+        if list(places) != list(first.places) or len(rest) != len(first.rest):
+            return False
+        pairs = zip([*first.places.values(), *first.rest], [*places.values(), *rest], strict=True)
+        return all(self.is_same_part(*it) for it in pairs)
+
+    def is_same_part(self, first: Any, value: object) -> bool:
+        is_variable = type(first) is First and first.is_variable and id(value) in self._named
+        return is_original(first, value) if is_variable else self.is_same(first, value)
+
+
+def are_equal(one: object, other: object) -> bool:
+    return Comparison(set()).is_same(copy(one), other)
+
+
+def origin_of(first: Any, value: object, made: dict[tuple[int, int], Origin]) -> Origin | None:
+    if first is UNKNOWN:
+        return None
+    is_moved = not is_original(first, value)
+    if type(first) is not First:
+        return Origin(type_name(type(first)), is_moved, False, not is_moved, None, [])
+    if (id(first), id(value)) in made:
+        return made[id(first), id(value)]
+    is_same = Comparison(set()).is_same(first, value)
+    origin = Origin(type_name(first.type), is_moved, first.is_shared, is_same, None if first.places is None else {}, [])
+    made[id(first), id(value)] = origin
+    now = members(value)[0] if first.places and is_open(value) and not is_code(value) else {}
+    if first.places and origin.places is not None:
+        origin.places.update({step: origin_of(it, now.get(step, UNKNOWN), made) for step, it in first.places.items()})
+    if isinstance(value, list) and issubclass(first.type, list) and any(type(it) is First for it in first.rest):
+        by_address: dict[int | None, Any] = {id(it): it for it in contents(value)}
+        for it in first.rest:
+            item = by_address.get(it.address) if type(it) is First else None
+            origin.items.append((item, origin_of(it, item, made)) if is_original(it, item) else (None, None))
+    return origin

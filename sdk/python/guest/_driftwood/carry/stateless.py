@@ -1,0 +1,78 @@
+"""The kinds of object that are known to hold no state, so that the new code's own are as good."""
+
+import io
+from collections.abc import Callable
+from typing import Any
+
+Test = Callable[[Any], bool]
+
+
+def _always(_: object) -> bool:
+    return True
+
+
+def _has_no_cookies(client: Any) -> bool:
+    return len(client.cookie_jar if hasattr(client, "cookie_jar") else client.cookies) == 0
+
+
+def _has_no_result(future: Any) -> bool:
+    return not future.done() or future.cancelled() or future._exception is None and future._result is None
+
+
+def _is_file_without_position(file: Any) -> bool:
+    raw = getattr(getattr(file, "buffer", file), "raw", file)
+    return isinstance(raw, io.FileIO) and (raw.closed or not raw.readable() or "a" in raw.mode)
+
+
+def _is_database_in_files(connection: Any) -> bool:
+    databases = connection.execute("pragma database_list").fetchall()
+    files = [list(it.values() if isinstance(it, dict) else it)[2] for it in databases]
+    return all(files)
+
+
+def _kinds(package: str, names: str, test: Test = _always) -> dict[tuple[str, str], Test]:
+    return {(package, name): test for name in names.split()}
+
+
+# By the package and the name of a class or of one of its bases. Some hold state only at times.
+KINDS = {
+    **_kinds("thread", "lock RLock"),
+    **_kinds("threading", "_RLock Condition Semaphore Thread"),
+    **_kinds("asyncio", "Lock Condition Semaphore AbstractEventLoop AbstractServer BaseTransport StreamWriter"),
+    **_kinds("asyncio", "Runner TaskGroup Handle"),
+    **_kinds("asyncio", "Future", _has_no_result),
+    **{(it, "Event"): lambda event: not event.is_set() for it in ("asyncio", "threading")},
+    **{(it, name): lambda queue: queue.empty() for it in ("asyncio", "queue") for name in ("Queue", "SimpleQueue")},
+    **_kinds("concurrent", "Executor"),
+    **_kinds("logging", "Logger Formatter"),
+    **_kinds("socket", "socket"),
+    **_kinds("socketserver", "TCPServer"),
+    **_kinds("ssl", "SSLContext"),
+    **_kinds("io", "TextIOWrapper BufferedReader BufferedWriter BufferedRandom FileIO", _is_file_without_position),
+    **_kinds("sqlite3", "Connection", _is_database_in_files),
+    **_kinds("websockets", "Connection Server WebSocketCommonProtocol"),
+    **_kinds("starlette", "WebSocket"),
+    **_kinds("uvicorn", "Config Server"),
+    **{(it, "BaseClient"): _has_no_cookies for it in ("httpx", "httpx2")},
+    **_kinds("requests", "Session", _has_no_cookies),
+    **_kinds("aiohttp", "ClientSession", _has_no_cookies),
+    **_kinds("aiohttp", "WebSocketResponse"),
+    **_kinds("urllib3", "PoolManager"),
+    **{(it, "BaseClient"): _always for it in ("openai", "anthropic", "groq")},
+}
+
+
+def test_for(cls: type) -> Test | None:
+    for base in cls.__mro__:
+        if test := KINDS.get((str(base.__module__).partition(".")[0].lstrip("_"), base.__name__)):
+            return test
+    return None
+
+
+def is_stateless(value: object) -> bool:
+    """Whatever the project has stored on such an object is start.py's business."""
+    test = test_for(type(value))
+    try:
+        return test is not None and test(value)
+    except Exception:
+        return False
