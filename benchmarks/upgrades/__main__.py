@@ -3,8 +3,8 @@
     cd benchmarks && python3 -m upgrades ../target/release/driftwood python --agents 1000
 
 A third each are on the language's template and on two frameworks. Each has a user on an open socket,
-and one in twenty awaits an approval. The `[upgrade]` is what a dry run prints, pasted as it is. Every
-answer is checked against the whole conversation, and says which code gave it.
+and one in twenty awaits an approval. The `[upgrade]` is what a dry run prints, and one decision for each
+object that it lists. Every answer is checked against the whole conversation, and says which code gave it.
 
 Then come two bad releases, each with its rollback: one kills every agent, and one empties every conversation.
 
@@ -96,11 +96,15 @@ class Run:
         report = json.loads(await self.cli("upgrade", "--app", app, "--dry-run", "--json", may_fail=True))
         print(f"dry run of {len(report['programs'])} of {app}: {time.monotonic() - began:.0f} s")
         print(report["section"], file=sys.stderr)
-        restart = json.loads(report["section"].rpartition("restart = ")[2])
+        # All that the dry run leaves to the author, these agents make or start for themselves.
+        print(f"decisions for {app}: {[*report['undecided'], *report['undecided_functions']]}")
+        keep, drop, restart = (json.loads(it.partition(" = ")[2]) for it in report["section"].splitlines()[1:])
+        drop += report["undecided"]
+        restart += report["undecided_functions"]
         found = {it["name"] for it in report["programs"] if it["waiting"].keys() - restart}
         if found != {it.name for it in self.waiting if it.name.startswith(app)}:
             raise RuntimeError(f"the dry run of {app} has these waiting: {found}")
-        return str(report["section"])
+        return f"[upgrade]\nkeep = {json.dumps(keep)}\ndrop = {json.dumps(drop)}\nrestart = {json.dumps(restart)}\n"
 
     async def kill_an_executor(self) -> str:
         owners = collections.Counter(it["executor"] for it in await self.programs())

@@ -10,6 +10,12 @@ const CALLS_AT_ONCE = /^(map|flatMap|forEach|filter|find(Last)?(Index)?|some|eve
 /** @param {Node} node @returns {Node[]} */
 export const childrenOf = (node) => Object.values(node).flat().filter((it) => typeof it?.type === "string");
 
+/** @param {Node} node @param {(node: Node) => boolean} enters @returns {Generator<Node>} */
+export function* nodesIn(node, enters) {
+  yield node;
+  if (enters(node)) for (const child of childrenOf(node)) yield* nodesIn(child, enters);
+}
+
 /** @param {Node} pattern @returns {string[]} */
 export function namesIn(pattern) {
   if (pattern.type === "Identifier") return [pattern.name];

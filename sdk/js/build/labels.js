@@ -1,6 +1,6 @@
-// Names the project's own async functions and timers in a bundle. An upgrade waits for those that are pending.
+// Names the project's own async functions, timers and callbacks of promises in a bundle. An upgrade waits for those that are pending.
 
-import { childrenOf } from "./closures.js";
+import { childrenOf, namesIn } from "./closures.js";
 import { moduleOf } from "./variables.js";
 
 /** @typedef {Record<string, any>} Node */
@@ -39,27 +39,51 @@ export function ownStretches(lines, files, source, main) {
 export function labelOwnCode(tree, stretches) {
   const labels = new Map();
 
-  /** @param {Node} node @param {Node[]} parents @param {string[]} path @param {boolean} isInPromise */
-  function visit(node, parents, path, isInPromise) {
+  /** @param {Node} node @param {Node[]} parents @param {string[]} path @param {string[]} settlers The parameters of a promise's executor that it is in. */
+  function visit(node, parents, path, settlers) {
     if (!stretches.some(({ start, end }) => start < node.end && node.start < end)) return;
     const module = stretches.find(({ start, end }) => start <= node.start && node.start < end)?.module;
-    const label = (/** @type {string[]} */ steps) => labels.set(node, [module, ...steps].filter(Boolean).join("."));
+    const label = (/** @type {string[]} */ steps, labelled = node) => labels.set(labelled, [module, ...steps].filter(Boolean).join("."));
+    const own = node.arguments?.[0]?.name;
+    const ofCallback = (/** @type {string} */ taker) => (own && own !== "undefined" ? [originalName(own, parents) ?? own] : [...path, taker]);
     const parent = parents.at(-1);
     if (module !== undefined && (FUNCTION.test(node.type) || /^Class(Decl|Expr)/.test(node.type)) && !isTopLevel(parents)) {
       path = [...path, nameOf(node, parents)];
-      // Whoever awaits that promise is pending for as long.
-      isInPromise = parent.type === "NewExpression" && parent.callee.name === "Promise";
+      settlers = parent.type === "NewExpression" && parent.callee.name === "Promise" ? node.params.map((/** @type {Node} */ it) => it.name) : [];
       if (node.async) label(path);
-    } else if (module !== undefined && node.type === "CallExpression" && timerOf(node) && !isInPromise) {
-      const own = node.arguments[0]?.name;
-      label(own ? [originalName(own, parents) ?? own] : [...path, timerOf(node)]);
+    } else if (module !== undefined && node.type === "CallExpression" && timerOf(node) && !onlySettles(node.arguments[0], settlers)) {
+      label(ofCallback(timerOf(node)));
+    } else if (module !== undefined && node.type === "CallExpression" && continuationOf(node)) {
+      label(ofCallback(continuationOf(node)), node.callee);
     }
     const inside = node.type === "ParenthesizedExpression" ? parents : [...parents, node];
-    for (const child of childrenOf(node)) visit(child, inside, path, isInPromise);
+    for (const child of childrenOf(node)) visit(child, inside, path, settlers);
   }
 
-  visit(tree, [], [], false);
+  visit(tree, [], [], []);
   return labels;
+}
+
+/** Whoever waits for that promise is pending for as long. @param {Node | undefined} callback @param {string[]} settlers */
+function onlySettles(callback, settlers) {
+  const body = callback?.body?.body?.length === 1 ? callback.body.body[0].expression : callback?.body;
+  return settlers.length > 0 && settlers.includes(callback?.name ?? body?.callee?.name ?? "");
+}
+
+/** What is left to `catch` is no work that anybody waits for. @param {Node} call @returns {string | undefined} */
+function continuationOf({ callee }) {
+  const isMethod = callee.type === "MemberExpression" && !callee.computed && callee.object.type !== "Super";
+  return isMethod ? callee.property.name.match(/^(then|finally)$/)?.[0] : undefined;
+}
+
+/** The locals of a function that outlast a pass of its loops, unless they are sure to hold no state. @param {Node} node @returns {string[]} */
+export function lastingLocals(node) {
+  if (node.type === "VariableDeclaration") {
+    const isFixed = (/** @type {Node?} */ init) => node.kind === "const" && (/Function|^Literal$/.test(init?.type) || Boolean(naming(init)));
+    return node.declarations.flatMap((/** @type {Node} */ it) => (isFixed(it.init) ? [] : namesIn(it.id)));
+  }
+  if (/^(For|While|DoWhile)/.test(node.type)) return node.init?.type === "VariableDeclaration" ? lastingLocals(node.init) : [];
+  return /Statement$|^(CatchClause|SwitchCase)$/.test(node.type) ? childrenOf(node).flatMap(lastingLocals) : [];
 }
 
 /** As a global, or from `node:timers`. @param {Node} call @returns {string | undefined} */

@@ -8,13 +8,13 @@
 // - The bundler gives every function its original name with a call, which few need.
 // - An `import()` that the bundler could not follow goes to the table of built-in modules.
 // - A check for a feature does not see a stub. See features.js.
-// - The project's own async functions and timers say that they are pending. See labels.js.
+// - The project's own async functions, timers and `then`s say that they are pending. See labels.js.
 
 import { parse } from "acorn";
 
 import { needsTables } from "../guest/text/needs-tables.js";
 import { FeatureChecks } from "./features.js";
-import { labelOwnCode } from "./labels.js";
+import { labelOwnCode, lastingLocals } from "./labels.js";
 
 /** The last arguments of `suspend`. */
 const SAVE = "__saved = __driftwood.context, __outer, __outer = null";
@@ -73,6 +73,9 @@ export function findEdits(source, { usesContext, stubNames = [], own = [] }) {
         if (!usesContext || !node.superClass) return children();
         visitConstructor(node.superClass, owner);
         return visit(node.body, owner);
+      case "MemberExpression":
+        if (!labels.has(node)) break;
+        return visitContinuation(node, owner);
       case "ImportExpression":
         insert(node.start, "__driftwood.");
         return children();
@@ -120,6 +123,16 @@ export function findEdits(source, { usesContext, stubNames = [], own = [] }) {
     insert(name.start, "", name.raw.length);
   }
 
+  /** The call ends a chain of `?.`, so the method needs its own. */
+  function visitContinuation(node, owner) {
+    const { object, property } = node;
+    const isOptional = (it) => Boolean(it) && (it.optional || isOptional(it.object ?? it.callee));
+    insert(object.start, ` __driftwood.awaiting(${JSON.stringify(labels.get(node))}, `);
+    visit(object, owner);
+    const between = source.slice(object.end, property.start);
+    insert(object.end, `)${between.replace(/\S/g, "")}${isOptional(node) ? "?." : "."}`, between.length);
+  }
+
   function visitConstructor(node, owner) {
     surround(node.start, " (__driftwood.constructorFor(", () => visit(node, owner), node.end, "))");
   }
@@ -127,8 +140,8 @@ export function findEdits(source, { usesContext, stubNames = [], own = [] }) {
   function visitAsyncFunction(node) {
     const { params, body } = node;
     for (const parameter of params) visit(parameter, null);
-    const count = (step) => (labels.has(node) ? `__driftwood.${step}(${JSON.stringify(labels.get(node))});` : "");
-    const [before, after] = [`${usesContext ? "let __saved, __outer;" : ""}${count("begin")} try {`, `} finally { ${count("end")}${usesContext ? LEAVE : ""} }`];
+    const count = (step, ...more) => (labels.has(node) ? `__driftwood.${step}(${[labels.get(node), ...more].map((it) => JSON.stringify(it))});` : "");
+    const [before, after] = [`${usesContext ? "let __saved, __outer;" : ""}${count("begin", labels.has(node) && lastingLocals(body).join())} try {`, `} finally { ${count("end")}${usesContext ? LEAVE : ""} }`];
     const result = () => (usesContext ? visitResult(body, node) : visit(body, null));
     if (body.type !== "BlockStatement") return surround(body.start, `{ ${before} return (`, result, body.end, `) ${after} }`);
     // In a block, a function cannot share its name with another or with a `var`. So such a function

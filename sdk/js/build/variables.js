@@ -8,9 +8,12 @@ import { decode } from "@jridgewell/sourcemap-codec";
 import { parse } from "acorn";
 import { transform } from "esbuild";
 
-import { capturedLocals, childrenOf, namesIn } from "./closures.js";
+import { shapeOf, written } from "./classes.js";
+import { capturedLocals, namesIn, nodesIn } from "./closures.js";
 
 /** @typedef {Record<string, any>} Node */
+
+const SYNTAX = { target: "es2022", supported: { "import-assertions": false, "import-attributes": true } };
 
 /** A script with no `node_modules` in its path. The bundler's patterns cannot look ahead, and to be asked about every file is slow. */
 const OWN_SCRIPT = (() => {
@@ -38,7 +41,7 @@ export const ownVariables = (main) => ({
       const loader = extname(path).replace(/^\.[cm]?/, "");
       const module = moduleOf(from(path), from(realpathSync(main)));
       // If it cannot be read, the bundler will say why. Should that succeed, upgrades are refused.
-      const { names, text } = await describe(source, loader, module, path).catch(() => ({ names: "null", text: source }));
+      const { names, text } = await describe(source, loader, module, path).catch((error) => ({ names: JSON.stringify(error.message.split("\n")[0]), text: source }));
       // It comes first, since a top level may never end, and adds no line, so stacks still match the file.
       return { contents: `__driftwood.declare(${JSON.stringify(module)}, ${source.includes("/.driftwood/")}, ${names});${text}`, loader };
     });
@@ -51,7 +54,10 @@ export const ownVariables = (main) => ({
  */
 async function describe(source, loader, module, path) {
   const tsconfigRaw = { compilerOptions: { experimentalDecorators: true, useDefineForClassFields: true } };
-  const { code, map } = await transform(source, { loader, tsconfigRaw, logLevel: "silent", sourcemap: true });
+  // The parser knows less than the bundler does, so this leaves only what the engine will get.
+  const { code, map } = await transform(source, { loader, tsconfigRaw, logLevel: "silent", sourcemap: true, ...SYNTAX });
+  const offsetOf = offsetsIn(source, decode(JSON.parse(map).mappings));
+  const shape = (/** @type {Node} */ node) => shapeOf(node, node?.loc ? source.slice(offsetOf(node.loc.start), offsetOf(node.body?.loc?.end ?? node.loc.end)) : "");
   const tree = parse(code, { ecmaVersion: "latest", sourceType: "module", allowReturnOutsideFunction: true, locations: true });
   const { body } = tree;
   /** @type {Node[]} */
@@ -61,22 +67,26 @@ async function describe(source, loader, module, path) {
   const found = new Map();
   for (const statement of statements) {
     if (!/^(Function|Class)Declaration$/.test(statement.type) || !statement.id) continue;
-    found.set(statement.id.name, { kind: "code", ...shapeOf(statement) });
+    found.set(statement.id.name, { kind: "code", ...shape(statement) });
   }
   for (const { kind, declarations } of statements.flatMap(declarationsIn)) {
     for (const { id, init } of declarations) {
-      for (const name of namesIn(id)) found.set(name, describeVariable(name, kind, id.type === "Identifier" ? init : null, functions, source));
+      for (const name of namesIn(id)) found.set(name, describeVariable(name, kind, id.type === "Identifier" ? init : null, functions, source, shape));
     }
+  }
+  for (const { specifiers } of body.filter((/** @type {Node} */ it) => it.type === "ImportDeclaration" && isData(it.source))) {
+    for (const { local } of specifiers.filter((/** @type {Node} */ it) => it.type !== "ImportNamespaceSpecifier")) found.set(local.name, { kind: "const" });
   }
   // Lowering adds helpers, which the file itself does not have.
   const words = new Set(source.match(/[\p{ID_Continue}$]+/gu));
   const entries = [...found].filter(([name]) => words.has(name)).map(([name, facts]) => declaration(name, name, facts));
   for (const name of globalsIn(tree)) entries.push(declaration(name, name, { kind: "let", isGlobal: true }));
-  let text = withLocals(source, tree, decode(JSON.parse(map).mappings), module);
+  if (assignsToExports(tree)) entries.push(declaration("exports", "module.exports", { kind: "const", isLiteral: true }));
+  let text = withLocals(source, tree, offsetOf, module);
   const exported = body.find((/** @type {Node} */ it) => it.type === "ExportDefaultDeclaration")?.declaration;
   // Only an import can name that value.
   if (module && /^(Array|Object|New|Call)Expression$/.test(exported?.type)) {
-    entries.push(declaration("default", "__ownDefault", { kind: "const" }));
+    entries.push(declaration("default", "__ownDefault", { kind: "const", isLiteral: isLiteral(exported) }));
     text += `\nimport __ownDefault from ${JSON.stringify(`./${basename(path)}`)};`;
   }
   return { names: `[${entries.join(", ")}]`, text };
@@ -95,17 +105,42 @@ function globalsIn(tree) {
   return new Set(targets.map((it) => `globalThis.${it.property.name}`));
 }
 
+/** Returns where a position of the tree is in the source. @param {string} source @param {number[][][]} lines Its decoded source map. */
+function offsetsIn(source, lines) {
+  const lineStarts = [0, ...Array.from(source.matchAll(/\r\n|[\r\n\u2028\u2029]/g), (it) => it.index + it[0].length)];
+  return (/** @type {{ line: number, column: number }} */ at) => {
+    const [, , line, column] = lines[at.line - 1]?.findLast((it) => it[0] <= at.column) ?? [];
+    return line === undefined ? undefined : lineStarts[line] + column;
+  };
+}
+
+/** @type {(path: Node | undefined) => boolean} */
+const isData = (path) => String(path?.value).endsWith(".json");
+
+/** Whether it is CommonJS, and exports anything but functions and its variables. @param {Node} tree */
+function assignsToExports(tree) {
+  const isExports = (/** @type {Node} */ it) => Boolean(it) && (it.name === "exports" || (it.object?.name === "module" && it.property.name === "exports") || isExports(it.object));
+  const isCode = (/** @type {Node} */ it) => /Function|Class|^Identifier$/.test(it?.type) || Boolean(it?.properties?.length && it.properties.every((/** @type {Node} */ part) => isCode(part.value)));
+  const changes = [...nodesIn(tree, () => true)].filter((it) => (it.type === "AssignmentExpression" && !isCode(it.right) && it.left.type !== "Identifier") || it.type === "UpdateExpression");
+  return !tree.body.some((/** @type {Node} */ it) => /^(Im|Ex)port/.test(it.type)) && changes.some((it) => isExports(it.left ?? it.argument));
+}
+
+/** Whether any function in its value is written right there. @param {Node?} node */
+function isLiteral(node) {
+  const isCall = (/** @type {Node} */ it) => /^(Call|New|Await|TaggedTemplate|Member)Expression$/.test(it.type) && !/^(Map|Set)$/.test(it.callee?.name);
+  const value = node?.callee?.object?.name === "Object" && node.callee.property.name === "freeze" ? node.arguments[0] : node;
+  return /^(Array|Object|New|\w*Function)Expression$/.test(value?.type) && ![...nodesIn(value, (it) => !/Function/.test(it.type))].some(isCall);
+}
+
 /**
  * Each captured local is declared if its block runs while the program starts. The tree is that of the code without its types.
- * @param {string} source @param {Node} tree @param {number[][][]} lines Its decoded source map. @param {string} module
+ * @param {string} source @param {Node} tree @param {ReturnType<typeof offsetsIn>} offsetOf @param {string} module
  */
-function withLocals(source, tree, lines, module) {
-  const lineStarts = [0, ...Array.from(source.matchAll(/\r\n|[\r\n\u2028\u2029]/g), (it) => it.index + it[0].length)];
+function withLocals(source, tree, offsetOf, module) {
   const insertions = capturedLocals(tree).flatMap(({ name, path, kind, init, at }) => {
-    const [, , line, column] = lines[at.loc.start.line - 1]?.findLast((it) => it[0] <= at.loc.start.column) ?? [];
-    const [start, facts] = [lineStarts[line] + column, describeVariable(name, kind, init, new Set(), "")];
+    const [start, facts] = [offsetOf(at.loc.start), describeVariable(name, kind, init, new Set(), "", () => ({}))];
     // What lowering has added is not in the source.
-    if (line === undefined || !source.startsWith(at.kind ?? "{", start) || !/^(let|const)$/.test(facts.kind)) return [];
+    if (start === undefined || !source.startsWith(at.kind ?? "{", start) || !/^(let|const)$/.test(facts.kind)) return [];
     const text = `;__driftwood.isStarting && __driftwood.declareLocal(${JSON.stringify(module)}, ${declaration([...path, name].join("."), name, facts)});`;
     return [{ offset: at.kind ? start : start + 1, text }];
   });
@@ -113,64 +148,21 @@ function withLocals(source, tree, lines, module) {
   return insertions.reduce((whole, { offset, text }) => whole.slice(0, offset) + text + whole.slice(offset), source);
 }
 
-/** @param {string} name @param {string} kind @param {Node?} init @param {Set<string>} functions @param {string} source @returns {Node} */
-function describeVariable(name, kind, init, functions, source) {
+/** @param {string} name @param {string} kind @param {Node?} init @param {Set<string>} functions @param {string} source @param {(node: Node) => Node} shape @returns {Node} */
+function describeVariable(name, kind, init, functions, source, shape) {
   const loaded = init?.argument ?? init;
-  const isModule = loaded?.type === "ImportExpression" || loaded?.callee?.name === "require";
-  const isType = kind !== "const" && new RegExp(`\\b(enum|class)\\s+${name.replaceAll("$", "\\$")}\\b`).test(source);
+  const isModule = loaded?.type === "ImportExpression" || (loaded?.callee?.name === "require" && !isData(loaded.arguments[0]));
+  const type = kind !== "const" && new RegExp(`\\b(enum|class)\\s+${name.replaceAll("$", "\\$")}\\b`).exec(source)?.[1];
   if (kind === "const" && isModule) return { kind: "module" };
-  if (isType || (kind === "const" && /(Class|Function)Expression/.test(init?.type))) return { kind: "code", ...shapeOf(init) };
-  if (kind === "let" || kind === "var") return { kind: "let" };
+  if (type === "enum") return { kind: "code", isEnum: true };
+  if (type || (kind === "const" && /(Class|Function)Expression/.test(init?.type))) return { kind: "code", ...shape(init) };
+  if (kind === "let" || kind === "var") return { kind: "let", isLiteral: isLiteral(init) };
   const isMade = init?.type === "CallExpression" && (functions.has(init.callee.name) || /Function/.test(init.callee.type));
-  return { kind: "const", isMade, written: name === name.toUpperCase() ? written(init) : undefined };
+  return { kind: "const", isMade, isLiteral: isLiteral(init), written: name === name.toUpperCase() ? written(init) : undefined };
 }
 
 /** A `var` in a block belongs to the top level too. @param {Node} statement @returns {Node[]} */
 function declarationsIn(statement) {
   if (statement.type === "VariableDeclaration") return [statement];
   return [...nodesIn(statement, (it) => !/Function|Class/.test(it.type))].filter((it) => it.kind === "var");
-}
-
-/** @param {Node} node @param {(node: Node) => boolean} enters @returns {Generator<Node>} */
-function* nodesIn(node, enters) {
-  yield node;
-  if (enters(node)) for (const child of childrenOf(node)) yield* nodesIn(child, enters);
-}
-
-/** What a class gives its instances, and what it keeps itself. @param {Node?} node @returns {Node} */
-function shapeOf(node) {
-  if (!node?.type.startsWith("Class")) return {};
-  /** @type {Record<string, { isThereAtOnce?: boolean, written?: string }>[]} */
-  const [fields, statics] = [Object.create(null), Object.create(null)];
-  for (const member of node.body.body) {
-    if (member.type === "PropertyDefinition" && member.key.type === "Identifier" && !member.computed) {
-      (member.static ? statics : fields)[member.key.name] = { isThereAtOnce: Boolean(member.value), written: written(member.value) };
-    }
-    for (const { type, left } of member.static ? [] : nodesIn(member, (it) => !it.type.startsWith("Class"))) {
-      if (type !== "AssignmentExpression" || left.object?.type !== "ThisExpression" || left.computed) continue;
-      (fields[left.property.name] ??= {}).isThereAtOnce ||= member.kind === "constructor";
-    }
-  }
-  /** @type {Node[]} */
-  const hidden = node.body.body.filter((/** @type {Node} */ it) => it.key?.type === "PrivateIdentifier");
-  const hidesState = hidden.some((it) => it.static && it.type === "PropertyDefinition");
-  return { fields, statics, hidesState, hasPrivate: hidden.some((it) => !it.static) };
-}
-
-/** As JSON, if it is written out in full. @param {Node?} node @returns {string | undefined} */
-function written(node) {
-  /** @type {(node: Node) => unknown} */
-  const value = (it) => {
-    if (it.type === "Literal" && !it.regex) return it.value;
-    if (it.type === "TemplateLiteral" && it.expressions.length === 0) return it.quasis[0].value.cooked;
-    if (it.type === "UnaryExpression" && it.operator === "-") return -value(it.argument);
-    if (it.type === "ArrayExpression") return it.elements.map(value);
-    if (it.type !== "ObjectExpression" || it.properties.some((/** @type {Node} */ part) => part.computed)) throw new TypeError("it is computed");
-    return Object.fromEntries(it.properties.map((/** @type {Node} */ part) => [part.key.name ?? part.key.value, value(part.value)]));
-  };
-  try {
-    return JSON.stringify(value(node));
-  } catch {
-    return undefined;
-  }
 }

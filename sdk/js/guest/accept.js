@@ -13,6 +13,8 @@ export function acceptUsers(handleConnection) {
   if (isTaken) throw Object.assign(new Error("listen EADDRINUSE: a program has one server, which gets all its users"), { code: "EADDRINUSE" });
   isTaken = true;
   becomeServer();
+  // The statements after this one may still declare variables.
+  Promise.resolve().then(__driftwood.noteStart);
   // A user who disconnects or sends invalid HTTP is not an error in the program.
   const stopAccepting = Connection.acceptEach((/** @type {Connection} */ connection) => handleConnection(connection).catch(() => connection.close()));
   const keepAlive = (/** @type {boolean} */ isWanted) => (isWanted ? hold : release)(handleConnection);

@@ -14,8 +14,10 @@ import { nextTick } from "./ticks.js";
 /** The release whose modules ours imitate. Libraries choose their ways by it. */
 const NODE_VERSION = "22.16.0";
 
+/** What the monotonic clock reads when a program first starts. It goes on through an upgrade. */
+const ORIGIN_NS = 1_000_000_000n;
+
 let directory = "/";
-let origin;
 let isExiting = false;
 
 export const process = Object.assign(new EventEmitter(), {
@@ -86,7 +88,7 @@ function hrtime([seconds, nanoseconds] = [0, 0]) {
 }
 
 // The engine's own clock has 24 bits of precision, which after a day means steps of 8 ms.
-performance.now = () => Number(now() - origin) / 1e6;
+performance.now = () => Number(now() - ORIGIN_NS) / 1e6;
 
 // hapi takes a sample as it starts, and reads it only if it was asked to watch its load.
 performance.eventLoopUtilization = () => {
@@ -95,8 +97,7 @@ performance.eventLoopUtilization = () => {
 };
 
 export function startProcess() {
-  origin = now();
-  Object.defineProperty(performance, "timeOrigin", { value: Date.now() });
+  Object.defineProperty(performance, "timeOrigin", { value: Date.now() - Math.floor(performance.now()) });
   Object.assign(process.env, Object.fromEntries(getEnvironment()));
   // As in Node.js, the arguments proper start at index 2.
   process.argv.push("driftwood", ...getArguments());

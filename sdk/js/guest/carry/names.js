@@ -1,20 +1,21 @@
 // The project's top-level names and the locals of its start, as build/variables.js has each file declare them.
 
 /**
- * @typedef {{ isThereAtOnce?: boolean, written?: string }} Field `written` is its first value as JSON, if the text has all of that.
+ * @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: "Map" | "Set", type?: string }} Field
+ *   `written` is its first value as JSON, if the text has all of that.
  * @typedef {{ facts: string, get(): any, set?(value: unknown): void }} Declaration
- * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, written?: string, get(): any, set?(value: unknown): void,
+ * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, isLiteral?: boolean, isEnum?: boolean, written?: string, get(): any, set?(value: unknown): void,
  *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean, isGlobal?: boolean }} Name
  * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
  */
 
-/** @type {[string, Declaration[] | null][]} */
+/** A text in place of the declarations says why the build could not list them. @type {[string, Declaration[] | string][]} */
 const modules = [];
 
 /** Whether the program's own server has routes for the hand-over. */
 export let servesState = false;
 
-/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | null} declarations */
+/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | string} declarations */
 __driftwood.declare = (module, hasRoutes, declarations) => {
   modules.push([module, declarations]);
   servesState ||= hasRoutes;
@@ -26,8 +27,18 @@ const localCounts = new Map();
 // The start ends with the first connection. A closure that is made later belongs to a socket, a pending function or a variable.
 __driftwood.isStarting = true;
 
+/** In a dry run, the locals that the new code's closures have captured since it took the state. @type {Declaration[] | undefined} */
+export let resumed;
+
+export function watchResumption() {
+  resumed = [];
+  // It has had no turn, so those are what it keeps for each socket.
+  Object.defineProperty(__driftwood, "isStarting", { get: () => true, set() {} });
+}
+
 /** @param {string} module @param {Declaration} declaration */
 __driftwood.declareLocal = (module, declaration) => {
+  if (resumed) return void resumed.push(declaration);
   const key = module + declaration.facts;
   const count = (localCounts.get(key) ?? 0) + 1;
   localCounts.set(key, count);
@@ -50,8 +61,8 @@ export class Names {
 
   constructor() {
     for (const [module, declarations] of modules) {
-      if (!declarations) this.unreachable[module || "main"] = "is a module whose variables the build could not list";
-      for (const { facts, get, set } of declarations ?? []) {
+      if (typeof declarations === "string") this.unreachable[module || "main"] = `is a module whose variables the build could not list (${declarations}), so it can only be in \`drop\``;
+      for (const { facts, get, set } of typeof declarations === "string" ? [] : declarations) {
         const name = { ...JSON.parse(facts), get, set };
         name.name = module && !name.isGlobal ? `${module}.${name.name}` : name.name;
         try {
@@ -93,37 +104,9 @@ export class Names {
     return isWithin(path, entry) && (!outer || outer.kind === "module" || (typeof place === "object" ? place.variable : place) === entry);
   }
 
-  /** All that may be state, and the names of the constants. */
-  variables() {
-    /** @type {Map<string, any>} */
-    const variables = new Map();
-    const constants = [];
-    for (const { name, kind, get, isMade, written, statics, hidesState, isGlobal } of this.all.values()) {
-      const value = get();
-      if (kind === "module") continue;
-      if (kind === "code") {
-        if (hidesState) variables.set(name, value);
-        // A class's static fields, and a function's properties.
-        for (const [key, held] of typeof value === "function" ? Object.entries(value) : []) {
-          const first = statics?.[key]?.written;
-          if (first === undefined ? typeof held !== "function" && !(isObject(held) && isFixed(held, new Set())) : jsonOf(held) !== first) variables.set(`${name}.${key}`, held);
-        }
-      } else if (isGlobal && typeof value === "function") continue;
-      else if (kind === "let" || (typeof value === "function" && isMade)) variables.set(name, value);
-      else if (typeof value === "function") continue;
-      else if (isFixed(value, new Set()) || (written !== undefined && jsonOf(value) === written)) constants.push(name);
-      else variables.set(name, value);
-    }
-    return { variables, constants };
-  }
-}
-
-/** @param {unknown} value */
-function jsonOf(value) {
-  try {
-    return JSON.stringify(value);
-  } catch {
-    return undefined;
+  /** Whether its class is the project's. @param {object} value */
+  isOwn(value) {
+    return isObject(value) && this.code.has(Object.getPrototypeOf(value)?.constructor);
   }
 }
 

@@ -9,17 +9,26 @@ import { isObject } from "./names.js";
  * @typedef {object} Entry
  * @property {string} kind A key of `BUILT_IN`, or the name of one of the project's classes after "class ".
  * @property {any[]} [items] An array's or a set's, a map's keys and values in turn, or what a date, a pattern or a URL is made from.
- * @property {[any, any, boolean?][]} [members] Each key and value, and whether it is hidden.
+ * @property {[any, any, boolean?, boolean?][]} [members] Each key and value, whether it is hidden, and whether it is read-only.
  * @property {[number, number]} [bytes] Where they are.
+ * @property {any} [buffer] That of a view, whose bytes are among the buffer's.
+ * @property {number} [lock] 1 if it cannot be extended, 2 if it is sealed, and 3 if it is frozen.
  */
 
-/** How far into an object to look for containers that could be carried by a dotted path. */
-const PART_STEPS_MAX = 3;
-
-export const CONTAINERS = ["Object", "null", "Array", "Map", "Set"];
-
 /** @type {Record<string, any>} */
-export const BINARY = { ArrayBuffer, Uint8Array, Uint8ClampedArray, Int8Array, Uint16Array, Int16Array, Uint32Array, Int32Array, Float32Array, Float64Array, BigInt64Array, BigUint64Array };
+export const BINARY = { ArrayBuffer, DataView, Uint8Array, Uint8ClampedArray, Int8Array, Uint16Array, Int16Array, Uint32Array, Int32Array, Float32Array, Float64Array, BigInt64Array, BigUint64Array };
+
+/** @type {(kind: string) => boolean} */
+export const isView = (kind) => kind === "Buffer" || (kind in BINARY && kind !== "ArrayBuffer");
+
+/** Those of one family can take each other's contents. @type {(kind: string) => string} */
+export const familyOf = (kind) => (kind === "null" ? "Object" : kind);
+
+/** It is the same in both codes. @param {any} value @param {Names} names @returns {string} */
+export function typeOf(value, names) {
+  if (!isObject(value)) return value === null ? "null" : typeof value;
+  return familyOf(kindOf(value, names) ?? `library ${Object.getPrototypeOf(value).constructor?.name}`);
+}
 
 /** Says why, as what follows a variable's name. */
 export class CannotCarry extends Error {}
@@ -42,7 +51,7 @@ export function kindOf(value, names) {
   // The SDK has its own classes for some of these.
   const builtIn = { Map, Set, Date, RegExp, URL, ...BINARY };
   const kind = Object.entries(builtIn).find(([, Class]) => prototype === Class.prototype)?.[0];
-  return kind ?? (value instanceof Uint8Array && Buffer.isBuffer(value) ? "Buffer" : undefined);
+  return kind ?? (prototype === Buffer.prototype ? "Buffer" : undefined);
 }
 
 /** Those of a class of the project's, if all its bases are too, and none has private members. @param {any} prototype @param {Names} names */
@@ -69,9 +78,13 @@ export class Packer {
   entries = [];
   /** By class, the fields that the old code gives it. @type {Record<string, string[]>} */
   fields = {};
+  /** The same with all that is known of each. Code of 0.5.0 reads only their names. @type {Record<string, Record<string, Field>>} */
+  shapes = {};
   /** @type {Uint8Array[]} */
   pieces = [];
   #byteCount = 0;
+  /** Where each buffer's bytes are. @type {Map<ArrayBuffer, number>} */
+  #offsets = new Map();
   /** @type {Map<object, number>} */
   #indexes = new Map();
   /** @type {object[]} */
@@ -92,6 +105,11 @@ export class Packer {
     return packed;
   }
 
+  /** @param {object} value */
+  indexOf(value) {
+    return this.#indexes.get(value);
+  }
+
   /** @param {any} value @returns {any} */
   #value(value) {
     if (value === undefined) return ["undefined"];
@@ -110,73 +128,37 @@ export class Packer {
     const kind = kindOf(value, this.#names);
     if (!kind) throw new CannotCarry(`cannot be carried: it holds ${describe(value)}`);
     if (kind === "Date") return { kind, items: [this.#value(value.getTime())] };
-    if (kind === "RegExp") return { kind, items: [value.source, value.flags] };
+    if (kind === "RegExp") return { kind, items: [value.source, value.flags, value.lastIndex] };
     if (kind === "URL") return { kind, items: [value.href] };
-    if (kind in BINARY || kind === "Buffer") {
-      this.pieces.push(kind === "ArrayBuffer" ? new Uint8Array(value) : new Uint8Array(value.buffer, value.byteOffset, value.byteLength));
-      return { kind, bytes: [this.#byteCount, (this.#byteCount += value.byteLength)] };
+    if (kind === "ArrayBuffer" || isView(kind)) {
+      const whole = isView(kind) ? value.buffer : value;
+      if (!this.#offsets.has(whole)) {
+        this.#offsets.set(whole, this.#byteCount);
+        this.pieces.push(new Uint8Array(whole));
+        this.#byteCount += whole.byteLength;
+      }
+      const from = this.#offsets.get(whole) + (value.byteOffset ?? 0);
+      return { kind, bytes: [from, from + value.byteLength], buffer: isView(kind) ? this.#value(whole) : undefined };
     }
-    if (kind.startsWith("class ")) this.fields[kind] ??= Object.keys(fieldsOf(Object.getPrototypeOf(value), this.#names));
+    if (kind.startsWith("class ")) this.fields[kind] ??= Object.keys((this.shapes[kind] = fieldsOf(Object.getPrototypeOf(value), this.#names)));
+    const lock = Object.isExtensible(value) ? undefined : Object.isFrozen(value) ? 3 : Object.isSealed(value) ? 2 : 1;
     /** @type {Entry["members"]} */
-    const members = membersOf(value).map(([key, property]) => {
-      if (!("value" in property)) throw new CannotCarry(`cannot be carried: it holds the getter \`${String(key)}\``);
-      return property.enumerable ? [this.#value(key), this.#value(property.value)] : [this.#value(key), this.#value(property.value), true];
+    const members = membersOf(value).map(([key, { value: held, enumerable, writable }]) => {
+      if (writable === undefined) throw new CannotCarry(`cannot be carried: it holds the getter \`${String(key)}\``);
+      const isReadOnly = !writable && lock !== 3;
+      return enumerable && !isReadOnly ? [this.#value(key), this.#value(held)] : [this.#value(key), this.#value(held), !enumerable, isReadOnly];
     });
     const isDense = kind === "Array" && !members.some(([key]) => key === "length");
     const items = kind === "Map" ? [...value].flat() : kind === "Set" || isDense ? [...value] : undefined;
-    return { kind, members, items: items?.map((it) => this.#value(it)) };
+    return { kind, members, items: items?.map((it) => this.#value(it)), lock };
   }
 }
 
-/** @param {unknown} value @param {Names} names */
-export function canCarry(value, names) {
+/** @param {unknown} value @param {Names} names @returns {string | undefined} */
+export function whyNot(value, names) {
   try {
     new Packer(names).add(value);
-    return true;
-  } catch {
-    return false;
+  } catch (error) {
+    return error instanceof CannotCarry ? error.message : `cannot be carried: ${error}`;
   }
 }
-
-/** Whether it is of a class of the project's, whose state is private or in a built-in base. @param {any} value @param {Names} names */
-export function hidesState(value, names) {
-  const isOwn = isObject(value) && names.code.has(Object.getPrototypeOf(value)?.constructor);
-  let hasPrivate = false;
-  for (let it = isOwn && Object.getPrototypeOf(value); it; it = Object.getPrototypeOf(it)) hasPrivate ||= names.code.get(it.constructor)?.hasPrivate;
-  return Boolean(hasPrivate) || (isOwn && [Map, Set, Array].some((it) => value instanceof it));
-}
-
-/** @param {any} value */
-export const isEmpty = (value) => !value || (isObject(value) && (value.size ?? Object.keys(value).length) === 0);
-
-/**
- * The paths in an object that may be state and hold something, or else the empty ones. Those are its containers, and in
- * one of the project's own also its scalars. An array counts even if it cannot be carried, as with a library's messages.
- * @param {string} name @param {unknown} value @param {Set<unknown>} seen @param {Names} names
- */
-export function partsOf(name, value, seen, names, areEmpty = false) {
-  const parts = [];
-  /** @type {[string, any][]} */
-  let level = Object(value) === value ? [[name, value]] : [];
-  for (let step = 0; step < PART_STEPS_MAX; step++) {
-    const holders = level;
-    level = [];
-    for (const [path, holder] of holders) {
-      for (const [key, { value: member }] of ArrayBuffer.isView(holder) ? [] : membersOf(holder)) {
-        if (typeof key !== "string" || !/^[\p{L}_$][\p{L}\p{N}_$]*$/u.test(key) || key === "prototype" || (isObject(member) && seen.has(member))) continue;
-        if (!isObject(member)) {
-          if (kindOf(holder, names) && typeof member !== "function" && isEmpty(member) === areEmpty) parts.push(`${path}.${key}`);
-          continue;
-        }
-        seen.add(member);
-        if (CONTAINERS.includes(kindOf(member, names))) {
-          if (areEmpty ? isEmpty(member) : !isEmpty(member) && (isListOfObjects(member) || canCarry(member, names))) parts.push(`${path}.${key}`);
-        } else if (!key.startsWith("_")) level.push([`${path}.${key}`, member]);
-      }
-    }
-  }
-  return parts;
-}
-
-/** @param {unknown} value */
-const isListOfObjects = (value) => Array.isArray(value) && value.every(isObject);

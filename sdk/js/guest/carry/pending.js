@@ -2,8 +2,15 @@
 //
 // The engine shows no stack and no closure, so each async function counts itself in and out.
 
+import { isFixed, resumed } from "./names.js";
+import { isStateless } from "./stateless.js";
+
+/** @import { Names } from "./names.js" */
+
 /** @type {Map<string, number>} */
 const running = new Map();
+/** The locals of async functions that outlast a pass of their loops, with commas between them. @type {Map<string, string>} */
+const locals = new Map();
 /** @type {Map<{ isPending?: boolean }, string>} */
 const timers = new Map();
 let timersMax = 64;
@@ -11,7 +18,20 @@ let timersMax = 64;
 const sockets = new Set();
 
 Object.assign(__driftwood, {
-  begin: (/** @type {string} */ label) => running.set(label, (running.get(label) ?? 0) + 1),
+  /** @param {string} label @param {string} [held] */
+  begin(label, held) {
+    running.set(label, (running.get(label) ?? 0) + 1);
+    if (held) locals.set(label, held);
+  },
+  /** For a promise that is about to be given a callback. One more changes no order, and hides no rejection. @param {string} label @param {any} promise */
+  awaiting(label, promise) {
+    if (promise instanceof Promise && promise.constructor === Promise) {
+      const end = () => void __driftwood.end(label);
+      __driftwood.begin(label);
+      promise.then(end, end);
+    }
+    return promise;
+  },
   end: (/** @type {string} */ label) => running.set(label, running.get(label) - 1),
   /** @param {string} label @param {{ isPending?: boolean }} timer */
   timer(label, timer) {
@@ -35,9 +55,9 @@ export function noteSocket(handler) {
 
 /**
  * Those that may be abandoned, and the others. A name may leave out its module or what encloses it, if only one label ends like that.
- * @param {string[]} restart @param {boolean} isPaused A paused program's would wait for ever.
+ * @param {string[]} restart @param {boolean} isPaused A paused program's would wait for ever. @param {Names} names
  */
-export function findPending(restart, isPaused) {
+export function findPending(restart, isPaused, names) {
   forgetEndedTimers();
   const found = [...[...running].filter(([, count]) => count > 0).map(([label]) => label), ...timers.values()];
   const every = new Set([...running.keys(), ...timers.values()]);
@@ -51,5 +71,21 @@ export function findPending(restart, isPaused) {
   /** @type {Record<string, string[]>[]} */
   const [abandoned, waiting] = [Object.create(null), Object.create(null)];
   for (const label of found.sort()) (isPaused || meant.has(label) ? abandoned : waiting)[label] = [];
-  return { abandoned, waiting };
+  const captured = (resumed ?? []).flatMap(stateIn);
+  const holding = Object.keys(waiting).map((label) => {
+    const own = locals.get(label)?.split(",").filter((it) => !names.all.has(`${label}.${it}`)) ?? [];
+    return /** @type {[string, string[]]} */ ([label, [...own, ...(label === "websocket" ? captured : [])]]);
+  });
+  return { abandoned, waiting, holding: Object.fromEntries(holding.filter(([, held]) => held.length > 0).map(([label, held]) => [label, [...new Set(held)]])) };
+}
+
+/** @param {{ facts: string, get(): any }} declaration @returns {string[]} */
+function stateIn({ facts, get }) {
+  const { name, kind } = JSON.parse(facts);
+  try {
+    return isStateless(get()) || (kind === "const" && isFixed(get(), new Set())) ? [] : [name];
+  } catch {
+    // Its declaration has yet to run.
+    return [name];
+  }
 }

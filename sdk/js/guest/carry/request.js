@@ -2,8 +2,9 @@
 
 import { latin1Bytes } from "../bytes.js";
 import { sendState } from "../state.js";
-import { give, take } from "./hand-over.js";
+import { give } from "./giving.js";
 import { servesState } from "./names.js";
+import { take } from "./taking.js";
 
 const PLAN_HEADER = "driftwood-upgrade";
 
@@ -25,7 +26,7 @@ export function isHeadByPlan(head) {
 export async function answerByPlan(connection, { line: [method], headers }) {
   const plan = JSON.parse(new TextDecoder().decode(latin1Bytes(headers.get(PLAN_HEADER))));
   const state = method === "PUT" && (await connection.read(Number(headers.get("content-length"))));
-  /** @type {import("./hand-over.js").Answer} */
+  /** @type {import("./answers.js").Answer} */
   let answer;
   try {
     answer = state ? take(plan, state) : give(plan);

@@ -3,6 +3,7 @@
 Each code is a process of its own, which runs its main.py and is then asked as the host would ask.
 """
 
+import base64
 import json
 import subprocess
 import sys
@@ -33,6 +34,9 @@ else:
 sys.stdout.buffer.write(b"%d" % status + body)
 """
 
+# What the SDK of 0.5.0 gave for the codes and plans below, by name.
+STATES = json.loads(Path(__file__).with_name("states-of-0.5.0.json").read_text())
+
 
 def run(side, files, plan, then, state=b""):
     with tempfile.TemporaryDirectory() as folder:
@@ -45,12 +49,12 @@ def run(side, files, plan, then, state=b""):
     return int(done.stdout[:3]), done.stdout[3:]
 
 
-def upgrade(old, new=None, *, lives="", check="", keep=(), drop=(), restart=(), **flags):
+def upgrade(old, new=None, *, lives="", check="", keep=(), drop=(), restart=(), state=None, **flags):
     """`lives` is what the old code does once it has users. Returns why it is not carried."""
     keep = [{"new": it.split("=")[0], "old": it.split("=")[-1]} for it in keep]
     plan = {"keep": keep, "drop": drop, "restart": restart}
     plan |= dict.fromkeys(["is_reversed", "is_paused", "is_dry_run"], False) | flags
-    status, body = run("old", old, plan, lives)
+    status, body = (200, base64.b64decode(STATES[state])) if state else run("old", old, plan, lives)
     if plan["is_dry_run"]:
         return json.loads(body.split(b"\n")[0])
     if status == 200:
@@ -417,6 +421,45 @@ def open_files_are_flushed_and_an_open_transaction_makes_it_wait():
         assert Path(folder, "log").read_text() == "a row"
         begin = "db.execute('create table t (a)'); db.execute('insert into t values (1)')"
         stopped(503, ["`sqlite3.transaction`"], code, lives=begin, drop=["log", "db"])
+
+
+def a_state_of_the_last_release_is_checked_against_its_own_classes():
+    code = """
+        import enum, typing
+        class Status(enum.Enum):
+            OPEN = enum.auto()
+            REJECTED = enum.auto()
+        class Transfer(typing.NamedTuple):
+            payer: str
+            payee: str
+        class Log(list):
+            def extend(self, items): super().extend(["again", *items])
+            def append(self, item): super().extend(["again", item])
+        said = []
+    """
+    lives = "said.extend([Status.REJECTED, Transfer('a', 'b'), Log('cd')])"
+    stopped(409, ["`said`", "`Status._member_map_` to `keep`"], code, lives=lives, keep=["said"], state="by value")
+    asked = {"lives": lives, "keep": ["said", "Status._member_map_", "Transfer._fields"], "state": "with its classes"}
+    carried(code, check="assert said == [Status.REJECTED, ('a', 'b'), ['c', 'd']]; said[2].append(1); assert len(said[2]) == 4", **asked)
+    stopped(409, ["`said`", "`Status`"], code, code.replace("REJECTED =", "NEW = enum.auto(); REJECTED ="), **asked)
+    stopped(409, ["`said`", "`Transfer`"], code, code.replace("payer", "_").replace("payee", "payer").replace(" _:", " payee:"), **asked)
+    # Those entries may stay for the next release.
+    carried(code, **asked | {"state": None})
+
+
+def what_a_state_of_the_last_release_cannot_show_must_be_named():
+    code = """
+        import os, threading
+        class Agent:
+            def __init__(self):
+                self.lock, self.notes, self.credits = threading.Lock(), {"a": 1}, 100
+        agent, log = Agent(), open(os.path.dirname(__file__) + "/log", "a")
+    """
+    options = {"lives": "agent.notes['b'] = 2; agent.credits = 0", "keep": ["agent.notes"], "state": "in parts"}
+    stopped(409, ["`agent.credits`", "`log.buffer`"], code, drop=["log"], **options)
+    options["drop"] = ["log", "log.buffer", "agent.credits"]
+    carried(code, check="assert agent.notes == {'a': 1, 'b': 2}", **options)
+    stopped(409, ["`agent.notes.c`"], code, code.replace('"a": 1', '"a": 1, "c": 0'), **options)
 
 
 for test in [it for it in list(globals().values()) if getattr(it, "__name__", "").count("_") > 3]:

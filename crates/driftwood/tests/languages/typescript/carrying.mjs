@@ -4,7 +4,7 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 
@@ -13,17 +13,22 @@ const { bundleProject } = await import(`${sdk}/build/project.js`);
 const { ownStretches } = await import(`${sdk}/build/labels.js`);
 const { applyEdits, findEdits } = await import(`${sdk}/build/rewrite.js`);
 
+/** What the SDK of 0.5.0 gave for the codes and plans below, by name. */
+const STATES = JSON.parse(readFileSync(new URL("states-of-0.5.0.json", import.meta.url)));
+
 const RUNNER = `
 import { readFileSync, writeSync } from "node:fs";
 import { createRequire } from "node:module";
 globalThis.__driftwood = { carry: (it) => it, require: createRequire(import.meta.url) };
-const { give, take } = await import("${sdk}/guest/carry/hand-over.js");
+const { give } = await import("${sdk}/guest/carry/giving.js");
+const { take } = await import("${sdk}/guest/carry/taking.js");
 globalThis.noteSocket = (await import("${sdk}/guest/carry/pending.js")).noteSocket;
 globalThis.assert = (await import("node:assert/strict")).default;
 const [side, plan] = process.argv.slice(2);
 // The SDK's timers say whether they are pending.
 Object.defineProperty(Object.getPrototypeOf(setTimeout(() => {})), "isPending", { get() { return !this._destroyed } });
 await import("./bundle.mjs");
+__driftwood.noteStart();
 __driftwood.isStarting = false;
 if (side === "old") await globalThis.lives();
 const [status, body] = side === "old" ? give(JSON.parse(plan)) : take(JSON.parse(plan), new Uint8Array(readFileSync(0)));
@@ -50,9 +55,9 @@ async function run(side, code, plan, { lives = "", check = "" }, input) {
 }
 
 /** `lives` is what the old code does once it has users. Returns why it is not carried. */
-async function upgrade(old, { next = old, keep = [], drop = [], restart = [], lives, check, ...flags } = {}) {
+async function upgrade(old, { next = old, keep = [], drop = [], restart = [], lives, check, state, ...flags } = {}) {
   const plan = { keep: keep.map((it) => ({ new: it.split("=")[0], old: it.split("=").at(-1) })), drop, restart, ...flags };
-  let [status, body] = await run("old", old, plan, { lives });
+  let [status, body] = state ? [200, Buffer.from(STATES[state])] : await run("old", old, plan, { lives });
   if (flags.is_dry_run) return JSON.parse(String(body).split("\n")[0]);
   if (status === 200) [status, body] = await run("new", next, plan, { check }, body);
   return status === 200 ? "it was carried" : `${status} ${body}`;
@@ -87,8 +92,8 @@ const TESTS = {
 
   async "a forgotten or renamed variable refuses by name"() {
     const [old, next] = ["const conversation = [];", "const history = [];"];
-    await stopped(409, ["`conversation`", "neither"], old);
-    await stopped(409, ["`conversation`", "`history`"], old, { next, keep: ["history"] });
+    await stopped(409, ["`conversation`", "neither"], old, { lives: "conversation.push(1)" });
+    await stopped(409, ["`conversation`", "`history`"], old, { next, lives: "conversation.push(1)", keep: ["history"] });
     await stopped(409, ["`conversation`", "no such"], old, { next, keep: ["conversation"] });
     const rename = { keep: ["history=conversation"], check: "assert.deepEqual(history, [1])" };
     await carried(old, { next, lives: "conversation.push(1)", ...rename });
@@ -102,7 +107,7 @@ const TESTS = {
   async "only what cannot have changed is a constant"() {
     const files = {
       "main.ts": `#!/usr/bin/env node
-        import { cache, bump } from "./lib/state.ts"; import "./old.cjs"; import "package";
+        import { cache, bump } from "./lib/state.ts"; import "./old.cjs"; import old from "./old.cjs"; import "package";
         declare const absent: number[];
         const model = "m", WORDS = /a/, TOOLS = [{ type: "function", n: -1 }], LOG = [], fixed = Object.freeze({ a: 1 });
         const { a, b: [c = []] } = { a: 1, b: [] };
@@ -115,11 +120,11 @@ const TESTS = {
       "old.cjs": "const path = require('node:path'); const notes = []; exports.notes = notes;",
       "node_modules/package/index.js": "const notes = []; globalThis.leak = notes;",
     };
-    const lives = "LOG.push(1); Store.items.push(1); cache.set(1, 2); bump()";
+    const lives = "LOG.push(1); Store.items.push(1); cache.set(1, 2); bump(); c.push(1); recall().push(1); turns++; old.notes.push(1)";
     const found = await upgrade(files, { lives, is_dry_run: true });
     const variables = ["LOG", "Store.items", "c", "lib.state.cache", "lib.state.last", "make.seen", "old.notes", "recall", "turns"];
     assert.deepEqual(Object.keys(found.refused).sort(), variables);
-    assert.deepEqual(found.constants.sort(), ["TOOLS", "WORDS", "a", "fixed", "lib.state.limit", "model"]);
+    assert.deepEqual(found.constants.sort(), ["Store.limits", "TOOLS", "WORDS", "a", "fixed", "lib.state.limit", "model"]);
     const check = "assert.deepEqual([LOG, Store.items, cache.get(1), bump()], [[1], [1], 2, 1])";
     await carried(files, { lives, check, keep: variables.filter((it) => it !== "recall"), drop: ["recall"] });
   },
@@ -180,16 +185,16 @@ const TESTS = {
   async "a dry run sees the state in an object that cannot be carried whole"() {
     const files = {
       "main.ts": `import { History } from "package";
-        class Secretive { #messages = [] }
+        class Secretive { #messages = []; add() { this.#messages.push(1) } }
         class Sessions extends Map {}
         class Agent { client = new AbortController(); messages = []; summary = ""; model = "m" }
         const secretive = new Secretive(), sessions = new Sessions(), agent = new Agent(), history = new History();`,
       "node_modules/package/index.js": "class Message {} export class History { messages = []; add() { this.messages.push(new Message()) } }",
     };
-    const lives = "agent.messages.push(1); agent.summary = 'so far'; history.add()";
-    const { unlisted } = await upgrade(files, { lives, is_dry_run: true });
-    assert.deepEqual([unlisted.secretive.can_carry, unlisted.sessions.can_carry], [true, true], "or they would be proposed for `drop`");
-    assert.deepEqual([unlisted.agent.parts, unlisted.history.parts], [["agent.messages", "agent.summary", "agent.model"], ["history.messages"]]);
+    const lives = "agent.messages.push(1); agent.summary = 'so far'; history.add(); sessions.set(1, 2)";
+    const { proposal } = await upgrade(files, { lives, is_dry_run: true });
+    assert.deepEqual([proposal.keep, proposal.drop], [["agent.messages", "agent.summary"], []]);
+    assert.deepEqual(Object.keys(proposal.undecided), ["secretive", "sessions", "history"]);
     const drop = ["secretive", "sessions", "history"];
     await stopped(409, ["`agent.summary`"], files, { lives, keep: ["agent.messages"], drop });
     await carried(files, { lives, keep: ["agent.messages", "agent.summary"], drop, check: "assert.equal(agent.summary, 'so far')" });
@@ -222,7 +227,7 @@ const TESTS = {
     const options = { lives: "add(new Message('hi'))", keep: ["memory"] };
     const next = code.replace("/* more */", "tags = [];").replace("= []; }\n      const", "= []; cost = Math.abs(7) }\n      const");
     await carried(code, { next, check: "add(1); assert.deepEqual([memory.messages, memory.cost], [[new Message('hi'), 1], 7])", ...options });
-    await stopped(409, ["`memory`", "`messages`"], code, { next: code.replaceAll("messages", "log"), ...options });
+    await stopped(409, ["`memory`", "`memory.messages`"], code, { next: code.replaceAll("messages", "log"), ...options });
     await stopped(409, ["`memory`", "`at`"], code, { next: code.replace("/* more */", "at = Date.now();"), ...options });
     await stopped(409, ["`memory`", "`Message`"], code, { next: code.replace("Message", "Note"), ...options });
   },
@@ -249,6 +254,98 @@ const TESTS = {
     const imported = "import { setInterval } from 'node:timers'; function tick() {} setInterval(tick, 1e6); globalThis.setTimeout(() => {}, 1e6);";
     await stopped(503, ["`tick`", "`setTimeout`"], imported);
     await carried(files, { lives: "clearTimeout(setTimeout(remind, 1e6))" });
+  },
+
+  async "a callback of a promise, or a timer that does more than settle one, makes it wait"() {
+    const code = `const sleep = (ms) => new Promise((end) => setTimeout(end, ms)), maybe = undefined;
+      function remind() {} function later() { sleep(1e6)\n.then(() => remind()) } function busy() { new Promise((end) => setTimeout(() => { remind(); end() }, 1e6)) }`;
+    await stopped(503, ["`remind`"], code, { lives: "sleep(1e6).then(remind)" });
+    await stopped(503, ["`later.then`"], code, { lives: "later()" });
+    await stopped(503, ["setTimeout`"], code, { lives: "busy()" });
+    await carried(code, { lives: "later()", restart: ["later.then"] });
+    await carried(code, { lives: "maybe?.call().then(remind); sleep(1e6).catch(remind); Promise.reject().then(remind).catch(remind); return sleep(1).then(remind)" });
+  },
+
+  async "what has changed beside a kept part is named, whatever it began with"() {
+    const code = `class Agent { stop = new AbortController(); messages = ["system"]; notes = []; credits = 100; settings = { model: "old" }; say = () => 1 }
+      const agent = new Agent(), tools = [{ name: "old", run() {} }], stop = new AbortController();`;
+    const [lives, keep] = ["agent.messages.push(1); agent.notes.push(2); agent.credits = 0", ["agent.messages", "agent.notes", "agent.credits"]];
+    await stopped(409, ["`agent.messages`", "`agent.credits`"], code, { lives, keep: ["agent.notes"], drop: ["stop"] });
+    assert.deepEqual((await upgrade(code, { lives, is_dry_run: true })).proposal, { keep, drop: ["stop"], undecided: {} });
+    const check = "assert.deepEqual([agent.messages, agent.credits, agent.settings.model, tools[0].name], [['system', 1], 0, 'new', 'new'])";
+    await carried(code, { next: code.replaceAll("old", "new"), lives, keep, drop: ["stop"], check });
+  },
+
+  async "a dry run sees a conversation in a local"() {
+    const code = "async function talk() { const history = [], say = () => 1; for (;;) { const question = await new Promise(() => {}); history.push(question) } }";
+    assert.deepEqual((await upgrade(code, { lives: "talk()", is_dry_run: true })).holding, { talk: ["history"] });
+  },
+
+  async "members, fields and keys are matched by name and type"() {
+    const code = `enum Status { Open, Rejected }
+      class Session { /* more */ constructor(readonly user: string) { /* first */ } }
+      const state: any = { all: [], gone: 1, turns: 5 }; let total = 3;`;
+    const options = { lives: "state.all.push(Status.Rejected, new Session('a')); delete state.gone; state.turns++; total++", keep: ["state", "total"] };
+    const grown = code.replace("turns: 5", "turns: 5, spent: 0").replace("/* more */", "spent: number;").replace("/* first */", "this.spent = 0").replace("Rejected", "Rejected, New");
+    await carried(code, { next: grown, check: "assert.deepEqual(state, { all: [1, new Session('a')], turns: 6, spent: 0 })", ...options });
+    await stopped(409, ["`state`", "`Status.Rejected`"], code, { next: code.replace("Open,", "Open, New,"), ...options });
+    await stopped(409, ["`state.turns`"], code, { next: code.replace("turns", "rounds"), ...options });
+    await stopped(409, ["`state`", "`user`", "`number`"], code, { next: code.replace("user: string", "user: number"), ...options });
+    await stopped(409, ["`total`", "bigint"], code, { next: code.replace("= 3", "= 3n"), ...options });
+  },
+
+  async "views share their buffer, and what is frozen stays so"() {
+    const code = "const bytes = new Uint8Array(8), words = new Uint16Array(bytes.buffer, 2), memory = Object.freeze({ notes: [], n: 1 });";
+    const lives = "bytes[2] = 1; const other = new Uint8Array(4); memory.notes.push(other, other.subarray(2), new DataView(other.buffer), Object.freeze([{}]), Object.seal({ a: 1 }))";
+    const check = `const [other, end, view, frozen, sealed] = memory.notes; end[0] = 7; words[1] = 9;
+      assert.deepEqual([words[0], bytes[4], other[2], view.getUint8(2), Object.isFrozen(frozen), Object.isSealed(sealed), Object.isFrozen(sealed)], [1, 9, 7, 7, true, true, false])`;
+    const keep = ["bytes", "words", "memory"];
+    await carried(code, { lives, keep, check });
+    await stopped(409, ["`memory`", "frozen"], code, { next: code.replace("n: 1", "n: 2"), lives, keep });
+  },
+
+  async "a constant is never overwritten, and stays the object that is meant"() {
+    const code = "const IDLE = { is: 'idle' }, BUSY = { is: 'busy' }, SYSTEM = { is: 'old' }, said = [SYSTEM]; let now = IDLE;";
+    const check = "assert(now === BUSY); assert.deepEqual([IDLE, SYSTEM, said], [{ is: 'idle' }, { is: 'new' }, [{ is: 'old' }, 1]])";
+    await carried(code, { next: code.replace("old", "new"), lives: "now = BUSY; said.push(1)", keep: ["now", "said"], check });
+  },
+
+  async "a rollback leaves behind a new field only while it has its first value"() {
+    const next = "class Message { text = 'a'; } const said = [];";
+    const [code, back] = [next.replace("'a';", "'a'; pinned = false;"), { next, keep: ["said"], is_reversed: true }];
+    await carried(code, { lives: "said.push(new Message())", check: "assert.deepEqual({ ...said[0] }, { text: 'a' })", ...back });
+    await stopped(409, ["`said`", "`pinned`"], code, { lives: "said.push(new Message()); said[0].pinned = true", ...back });
+  },
+
+  async "imported data and a CommonJS file's exports are variables too"() {
+    const files = {
+      "main.ts": `import prices from "./prices.json" assert { type: "json" }; import other from "./other.json" with { type: "json" }; import store from "./store.cjs";`,
+      "prices.json": '{ "tea": 3 }',
+      "other.json": "{}",
+      "store.cjs": "exports.notes = []; exports.add = (it) => exports.notes.push(it);",
+    };
+    const [lives, keep] = ["prices.tea = 4; store.add(1)", ["prices", "store.exports.notes"]];
+    await carried(files);
+    assert.deepEqual((await upgrade(files, { lives, is_dry_run: true })).proposal.keep.sort(), keep);
+    await carried(files, { lives, keep, check: "assert.deepEqual([prices.tea, store.add(2)], [4, 2])" });
+  },
+
+  async "a state of the last release is checked against its own enums"() {
+    const [code, lives] = ["enum Status { Open, Rejected } const said = [];", "said.push(Status.Rejected)"];
+    await stopped(409, ["`said`", "`Status` to `keep`"], code, { lives, keep: ["said"], state: "by value" });
+    const asked = { lives, keep: ["said", "Status"], state: "with its enums" };
+    await carried(code, { ...asked, next: code.replace("Rejected", "Rejected, New"), check: "assert.deepEqual([said, Status.New], [[Status.Rejected], 2])" });
+    await stopped(409, ["`Status.Rejected`"], code, { ...asked, next: code.replace("Open", "Open, New") });
+    // That entry may stay for the next release.
+    await carried(code, { ...asked, state: undefined });
+  },
+
+  async "what a state of the last release cannot show must be named"() {
+    const code = "class Agent { stop = new AbortController(); notes: any = { a: 1 }; credits = 100 } const agent = new Agent();";
+    const options = { lives: "agent.notes.b = 2; agent.credits = 0", keep: ["agent.notes"], state: "in parts" };
+    await stopped(409, ["`agent.credits`"], code, options);
+    await carried(code, { ...options, drop: ["agent.credits"], check: "assert.deepEqual(agent.notes, { a: 1, b: 2 })" });
+    await stopped(409, ["`agent.notes.c`"], code, { ...options, drop: ["agent"], next: code.replace("a: 1", "a: 1, c: 0") });
   },
 };
 

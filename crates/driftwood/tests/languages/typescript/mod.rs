@@ -25,9 +25,19 @@ fn run(project: &Project) -> Result<(String, String)> {
     Ok((stdout, stderr))
 }
 
-/// A build unpacks the SDK beside its packages. Those of earlier versions may be there too.
 #[test]
 fn typescripts_variables_are_carried_in_place_or_else_refused_by_name() -> Result<()> {
+    run_with_the_sdk("carrying.mjs", &[])
+}
+
+#[test]
+fn a_generated_edit_of_typescript_is_refused_by_name_or_gives_the_state_of_a_native_run()
+-> Result<()> {
+    run_with_the_sdk("seeded-edits.mjs", &["0", "400"])
+}
+
+/// A build unpacks the SDK beside its packages. Those of earlier versions may be there too.
+fn run_with_the_sdk(script: &str, arguments: &[&str]) -> Result<()> {
     let project = Project::bare("typescript", "main.ts", "")?;
     project.build()?;
     let (repository, sdk) = (guest::repository(), project.path("sdk"));
@@ -38,8 +48,8 @@ fn typescripts_variables_are_carried_in_place_or_else_refused_by_name() -> Resul
         toolchains.find(|it| fs::read(it.join("package-lock.json")).is_ok_and(|it| it == lock));
     output(Command::new("cp").arg("-r").arg(repository.join("sdk/js/.")).arg(&sdk))?;
     symlink(ours.context("no toolchain")?.join("node_modules"), project.path("node_modules"))?;
-    let script = repository.join("crates/driftwood/tests/languages/typescript/carrying.mjs");
-    output(Command::new("node").arg(script).arg(sdk)).map(drop)
+    let script = repository.join("crates/driftwood/tests/languages/typescript").join(script);
+    output(Command::new("node").arg(script).arg(sdk).args(arguments)).map(drop)
 }
 
 /// The keys of `ENDINGS` in platform/endings.js.

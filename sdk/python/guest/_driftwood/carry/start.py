@@ -236,7 +236,9 @@ def origin_of(first: Any, value: object, made: dict[tuple[int, int], Origin]) ->
         return None
     is_moved = not is_original(first, value)
     if type(first) is not First:
-        return Origin(type_name(type(first)), is_moved, False, not is_moved, None, [])
+        inside = members(first)[0] if isinstance(first, tuple) else {}
+        places = {step: origin_of(it, UNKNOWN if is_moved else it, made) for step, it in inside.items()}
+        return Origin(type_name(type(first)), is_moved, False, not is_moved, places or None, [])
     if (id(first), id(value)) in made:
         return made[id(first), id(value)]
     is_same = Comparison(set()).is_same(first, value)

@@ -11,7 +11,7 @@ from .adapting import Shape, adapt
 from .answers import Answer, Plan, Refused, dropped_by, refusal, why_ambiguous, without_collections
 from .kinds import Step, indexed, is_open, path_to
 from .packing import Unpacker
-from .pouring import Match, Pouring
+from .pouring import RESHAPED, Match, Pouring
 from .project import Place, Project
 from .rebuilding import CannotCarry
 from .start import Origin
@@ -119,7 +119,9 @@ def _share(pouring: Pouring, project: Project, carried: Any, place: Place, steps
     for step in steps:
         places = indexed(own) if is_open(own) else {}
         if step not in places:
-            return
+            if is_holder or isinstance(own, list):
+                return
+            raise CannotCarry(RESHAPED)
         own, path = places[step], path_to(path, step)
     pouring.share_holder(carried, own) if is_holder else pouring.share(carried, own, path, project.named)
 
