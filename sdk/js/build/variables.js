@@ -119,7 +119,8 @@ const isData = (path) => String(path?.value).endsWith(".json");
 
 /** Whether it is CommonJS, and exports anything but functions and its variables. @param {Node} tree */
 function assignsToExports(tree) {
-  const isExports = (/** @type {Node} */ it) => Boolean(it) && (it.name === "exports" || (it.object?.name === "module" && it.property.name === "exports") || isExports(it.object));
+  /** @type {(it: Node) => boolean} */
+  const isExports = (it) => Boolean(it) && (it.name === "exports" || (it.object?.name === "module" && it.property.name === "exports") || isExports(it.object));
   const isCode = (/** @type {Node} */ it) => /Function|Class|^Identifier$/.test(it?.type) || Boolean(it?.properties?.length && it.properties.every((/** @type {Node} */ part) => isCode(part.value)));
   const changes = [...nodesIn(tree, () => true)].filter((it) => (it.type === "AssignmentExpression" && !isCode(it.right) && it.left.type !== "Identifier") || it.type === "UpdateExpression");
   return !tree.body.some((/** @type {Node} */ it) => /^(Im|Ex)port/.test(it.type)) && changes.some((it) => isExports(it.left ?? it.argument));

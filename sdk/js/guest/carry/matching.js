@@ -62,10 +62,14 @@ export class Matching {
 
   /** @param {{ entries: Entry[], fields: Record<string, string[]>, origins?: Origin[] }} contents @param {Names} names @param {boolean} isReversed */
   constructor({ entries, fields, origins = [] }, names, isReversed) {
-    [this.#entries, this.#oldFields, this.#origins, this.#names, this.#isReversed] = [entries, fields, origins, names, isReversed];
+    this.#entries = entries;
+    this.#oldFields = fields;
+    this.#origins = origins;
+    this.#names = names;
+    this.#isReversed = isReversed;
   }
 
-  /** The new code's constant stands for the carried one, unless its values have been edited. So does an object of which parts are kept. @param {Shared} shared */
+  /** The new code's constant stands for the carried one, unless its values have been edited. So does an object of which parts are kept. @param {Shared} shared @returns {void} */
   share({ name, steps, index, isHolder }) {
     const place = this.#names.find(name);
     /** @type {(it: any, step: string) => any} */

@@ -36,7 +36,7 @@ export function watchResumption() {
   Object.defineProperty(__driftwood, "isStarting", { get: () => true, set() {} });
 }
 
-/** @param {string} module @param {Declaration} declaration */
+/** @param {string} module @param {Declaration} declaration @returns {void} */
 __driftwood.declareLocal = (module, declaration) => {
   if (resumed) return void resumed.push(declaration);
   const key = module + declaration.facts;

@@ -109,7 +109,7 @@ export class Parts {
     return lists;
   }
 
-  /** @param {Part} part @param {number} steps @param {Lists} lists */
+  /** @param {Part} part @param {number} steps @param {Lists} lists @returns {void} */
   #divide(part, steps, lists) {
     const { path, first, value } = part;
     const held = Array.isArray(value) || value instanceof Set ? [...value] : [value];

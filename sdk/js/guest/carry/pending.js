@@ -26,7 +26,7 @@ Object.assign(__driftwood, {
   /** For a promise that is about to be given a callback. One more changes no order, and hides no rejection. @param {string} label @param {any} promise */
   awaiting(label, promise) {
     if (promise instanceof Promise && promise.constructor === Promise) {
-      const end = () => void __driftwood.end(label);
+      const end = () => __driftwood.end(label);
       __driftwood.begin(label);
       promise.then(end, end);
     }

@@ -36,7 +36,10 @@ export class Pouring {
    * @param {Matching} matching @param {Uint8Array} bytes @param {Names} names
    */
   constructor({ entries, fields, shapes }, matching, bytes, names) {
-    [this.#entries, this.#matching, this.#bytes, this.#names] = [entries, matching, bytes, names];
+    this.#entries = entries;
+    this.#matching = matching;
+    this.#bytes = bytes;
+    this.#names = names;
     const byNames = (/** @type {string[]} */ keys) => Object.fromEntries(keys.map((it) => [it, { isThereAtOnce: true }]));
     this.#shapes = shapes ?? Object.fromEntries(Object.entries(fields).map(([kind, keys]) => [kind, byNames(keys)]));
   }
