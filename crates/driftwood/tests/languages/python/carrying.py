@@ -389,6 +389,20 @@ def members_fields_and_keys_are_matched_by_name_and_type():
     stopped(409, ["`mode`", "`Status`"], code, code.replace('"open"', "Status.OPEN"), **options)
 
 
+def no_method_of_a_carried_object_runs_again():
+    code = """
+        class Failed(Exception):
+            def __init__(self, code):
+                super().__init__(f"code {code}")
+        class Counted(list):
+            def extend(self, items):
+                super().extend([*items, "again"])
+        said, log = [], Counted()
+    """
+    check = "assert str(said[0]) == 'code 3' and said[1] == log == [1]"
+    carried(code, lives="said.extend([Failed(3), Counted([1])]); log.append(1)", keep=["said", "log"], check=check)
+
+
 def a_constant_is_never_overwritten_and_stays_the_object_that_is_meant():
     code = "IDLE, BUSY, NOTHING, SYSTEM = {'is': 'idle'}, {'is': 'busy'}, object(), {'is': 'old'}\nnow, said = IDLE, [SYSTEM]"
     check = "assert now is BUSY and IDLE == {'is': 'idle'} and said == [{'is': 'old'}, NOTHING] and SYSTEM == {'is': 'new'}"

@@ -115,7 +115,7 @@ def _declared(cls: type) -> dict[str, Callable[[], Any] | None]:
             found[name] = None if it.is_required() else functools.partial(it.get_default, call_default_factory=True)
         for name, it in getattr(cls, "__private_attributes__", {}).items():
             has_default = type(it.default).__name__ != "PydanticUndefinedType"
-            found[name] = it.default_factory or (it.get_default if has_default else None)
+            found[name] = it.default_factory or (functools.partial(it.get_default) if has_default else None)
     return found
 
 

@@ -90,8 +90,13 @@ def _reducer_for(value: Any) -> tuple[Callable[[Any], Any] | None, bool]:
         return _reduce_default_dict, False
     if cls is base or cls is collections.Counter:
         return None, False
-    if base is BaseException:
-        return lambda it: (BaseException.__new__, (type(it), *it.args), attributes(it)), True
+    if (
+        issubclass(base, BaseException)
+        and cls.__reduce__ is BaseException.__reduce__
+        and base.__basicsize__ == BaseException.__basicsize__
+    ):
+        # Its constructor may have made `args` of something else.
+        return lambda it: (base.__new__, (type(it), *it.args), attributes(it)), True
     if base not in OPEN_BASES or base is tuple:
         return None, True
     hooks = [getattr(cls, it, None) is not getattr(object, it, None) for it in ("__reduce_ex__", "__reduce__")]

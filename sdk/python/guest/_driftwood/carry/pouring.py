@@ -180,7 +180,7 @@ class Pouring:
             for index, ((item, first), ours) in enumerate(zip(origin.items, contents(own), strict=True)):
                 if first and type(item) is type(ours):
                     self._in_lists.append(Match(item, ours, first, it.variable, f"{it.path}[{index}]", is_in_list=True))
-        ours, at_first = _places(own), origin and origin.places or {}
+        ours, at_first = _places(own), _without_dunders(origin and origin.places or {})
         theirs = _places(carried) if ours or at_first else {}
         if type(own) is tuple and len(ours) != len(theirs):
             if len(at_first) == len(theirs) and theirs:
@@ -277,7 +277,11 @@ def _places(value: object) -> dict[Step, Any]:
         if isinstance(value, (dict, tuple))
         else {(True, name): it for name, it in attributes(value).items()}
     )
-    return {step: it for step, it in found.items() if not (step[0] and step[1].startswith("__"))}
+    return _without_dunders(found)
+
+
+def _without_dunders(places: dict[Step, Any]) -> dict[Step, Any]:
+    return {step: it for step, it in places.items() if not (step[0] and step[1].startswith("__"))}
 
 
 def _is_field(own: object, step: Step) -> bool:
