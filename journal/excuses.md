@@ -59,8 +59,30 @@ An anchor that was cut off from the controllers refused every executor that had 
 
 A newcomer may have been sealed since, but so may any boot on the old list. Safety rests on the gate and on epochs in both cases.
 
-## What is still excused widely
+## What was still excused widely
 
 - A faulty processor excuses a divergence of any program in that seed, whether or not it ran there. It is in one storm of twelve.
 - Damage to a program's objects excuses later revocations for damage to any of them, as the reason does not always name the object.
 - The lab accepts any abnormal close from a draining anchor, and lets a move or a drain that chaos drew fail.
+
+## Narrowed after 0.5.0
+
+An independent review listed twelve checks that excused too much. The rule since: an excuse names a fault that the check itself injected, and somebody who did not write it reads it.
+
+| Check | Now |
+|---|---|
+| Both storm checkers had been loosened by their author, and were then lost | Stricter successors are in `tests/storms`. What a known issue admits is still a breach there. |
+| Two failures had become limits in the guarantees | They count as bugs. |
+| Old scripts held only in copies that nobody had checked | Those copies are lost, so the originals count. |
+| The judge of histories trusted the product's mark of a way back | The mark counts only for a program that was seen to be upgraded. |
+| The simulation's expected failures passed whether or not the bug showed | Some seed must show it. |
+| Any reading of the store excused the deletion of newer captures | Not of one that was stored before that reading could have begun. |
+| A slow metadata store, controller or executor counted as no quorum | It counts as a quorum. The 30 s still begin again with each fault that concerns the user, which is what guarantee 8 says. |
+| A faulty processor excused any program's divergence | Only of a program that it ran or is replaying, and of that one's forks. |
+| With `--anchors-may-die` the lab accepted any 503 | Only one that says that the anchor is restarting, or has not joined yet. |
+| The lab let any random move, drain or fork fail | Only while another fault is in force. |
+| A retry could end in "no copy" unexplained | Confirmed as strict: it already needs a fault that kept every good copy away since the retry. |
+| `a_program_that_overloads_whichever…`, and the order of first heaps | The first is confirmed, since it asserts exactly one move. The second has its test again. |
+
+**Still wide.** Damage to a program's objects excuses later revocations for damage to any of them. The lab accepts any abnormal close from an anchor that it is draining, since the same fault then kills that anchor.
+In the simulation, guests and the leader take no time, and there are no store nodes. The sleeper's test accepts sleep on a draft, and three limits on polling that were raised for 0.5.0 have not been looked at.
