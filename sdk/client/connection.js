@@ -193,7 +193,8 @@ export class Connection {
 
   /** How long it outlasts a lost network. */
   get windowMs() {
-    return this.#windowMs ?? FIRST_WINDOW_MS;
+    const hasConnected = this.#opens > 0 || this.#withdrawnMs > 0;
+    return this.#windowMs ?? (hasConnected ? REPEAT_MS_MAX : FIRST_WINDOW_MS);
   }
 
   /**
@@ -387,7 +388,7 @@ export class Connection {
     const isNewPause = !this.#socket && this.#lostAt === undefined;
     if (isNewPause) this.#lostAt = performance.now();
     const isRefused = this.#windowMs === undefined && REFUSALS.includes(status);
-    if (!this.#socket && (isRefused || performance.now() - this.#lostAt >= (this.#windowMs ?? FIRST_WINDOW_MS))) {
+    if (!this.#socket && (isRefused || performance.now() - this.#lostAt >= this.windowMs)) {
       // A handshake's status can stand for the answer only if it is a refusal, and the request has never left.
       const isAnswer = status >= 400 && this.#opens === 0;
       return this.#fail({ message: `the program cannot be reached: ${why}`, ...(isAnswer && { status }) });

@@ -12,6 +12,8 @@ const WITHOUT_BODY = [204, 205, 304];
 const REDIRECTS = [301, 302, 303, 307, 308];
 const REDIRECTS_MAX = 20;
 const READ_AHEAD_BYTES = 64 << 10;
+/** An anchor's 502 leaves open whether the program has had the request, so a model's SDK must not repeat it. */
+const IN_DOUBT = { "x-should-retry": "false", "driftwood-outcome": "unknown" };
 
 // Taken now, since a page may put ours in its place.
 const nativeFetch = globalThis.fetch;
@@ -175,7 +177,7 @@ function exchange(connect, urls, { method, headers, body, signal }, brotli) {
       error({ message, status }) {
         if (reader || !status) return fail(new TypeError(`fetch failed: ${message}`));
         stop();
-        respond(new Response(`${message}\n`, { status }));
+        respond(new Response(`${message}\n`, { status, ...(status === 502 && { headers: IN_DOUBT }) }));
       },
     });
     signal.addEventListener("abort", abort);

@@ -30,6 +30,8 @@ pub const REQUEST_BYTES_MAX: usize = 64 << 20;
 
 /// In which a guest's SDK names a call and numbers its tries, as `CALL.TRY`.
 pub const CALL_HEADER: &str = "Driftwood-Call";
+/// In which model SDKs number their tries by themselves.
+pub const COUNT_HEADER: &str = "x-stainless-retry-count";
 
 /// Bytes that are not the HTTP that they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

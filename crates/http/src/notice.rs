@@ -27,6 +27,12 @@ pub enum Doubt {
 }
 
 impl Outcome {
+    /// Takes a peer's word that nothing was sent out of its answer. That was about another request, and
+    /// the peer has had this one.
+    pub fn remove_denial(headers: &mut Headers) {
+        headers.retain(|name, it| !name.eq_ignore_ascii_case(OUTCOME_HEADER) || it == b"unknown");
+    }
+
     /// Puts the outcome in the head of an error, with the advice that follows from it.
     ///
     /// Model SDKs repeat a request after a 408, 409, 429 or 5xx, and that is a new effect with a
@@ -71,6 +77,23 @@ impl Notice {
     /// For a request beyond [`REQUEST_BYTES_MAX`](crate::REQUEST_BYTES_MAX).
     pub fn too_large() -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "a request may have 64 MiB, and its head 64 KiB")
+    }
+
+    /// What a user is told in its place if the program may have had the request, or may yet.
+    ///
+    /// Every other status of Driftwood's own promises that the request never runs.
+    #[must_use]
+    pub fn in_doubt(self) -> Self {
+        if self.is_in_doubt() {
+            return self;
+        }
+        let message = format!("{}, and the program may have had this request", self.message);
+        Self::new(StatusCode::BAD_GATEWAY, message)
+    }
+
+    /// Whether it leaves open what has become of a user's request.
+    pub fn is_in_doubt(&self) -> bool {
+        self.status == StatusCode::BAD_GATEWAY
     }
 
     /// For a user, whose connection then closes.

@@ -65,6 +65,8 @@ pub enum ToAnchor {
     Access(ProgramId, EncryptedAccess),
     /// The program has ended.
     Retire(Retirement),
+    /// The same for its users alone. It still has requests to deliver, which its guest has closed.
+    Dismiss(Retirement),
     /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and answered, so that both ends notice a link
     /// that has gone silent. An executor pings all its anchors at once, which keeps them in step when
     /// they gather events.

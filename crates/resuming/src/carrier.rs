@@ -17,8 +17,10 @@ const PING_AFTER: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once every anchor has been tried.
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
-/// Stands for the program's window until that is known.
+/// How long a client tries that has never had a socket.
 const FIRST_WINDOW: Duration = Duration::from_secs(10);
+/// Stands for the program's window from then until that is known.
+const USUAL_WINDOW: Duration = Duration::from_secs(120);
 /// A request goes round anchors that are all cut off for as long as an ordinary one waits at one of them.
 const WITHDRAWALS_LAST: Duration = Duration::from_secs(120);
 const READ_BYTES: usize = 8 << 10;
@@ -156,8 +158,10 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
                 }
                 Err(loss) => loss,
             };
-            if lost_at.get_or_insert_with(Instant::now).elapsed() >= self.window {
-                return Err(Error::Unreachable { waited: self.window, last: loss.to_string() });
+            let is_waiting = self.first_opened_at.is_some() && self.connection.is_new();
+            let waited = if is_waiting { USUAL_WINDOW } else { self.window };
+            if lost_at.get_or_insert_with(Instant::now).elapsed() >= waited {
+                return Err(Error::Unreachable { waited, last: loss.to_string() });
             }
         }
     }

@@ -168,8 +168,8 @@ impl Connection {
 impl Connection {
     /// A new socket has finished its handshake, `age` after the first. Nothing more may be passed on from the last.
     pub fn handle_socket(&mut self, age: Duration) {
+        self.open.attempt = if self.is_withdrawn() { 1 } else { self.open.attempt + 1 };
         self.socket = Socket::new(self.open.received);
-        self.open.attempt += 1;
         self.open.age_ms = age.as_millis().try_into().unwrap_or(u64::MAX);
         self.open.is_new &= !self.has_said_goodbye();
         self.say(&FromClient::Open(self.open.clone()));
@@ -204,6 +204,11 @@ impl Connection {
     /// How long the program will wait for another socket, if it has accepted this one.
     pub fn window(&self) -> Option<Duration> {
         self.window.filter(|_| self.socket.is_accepted)
+    }
+
+    /// Whether it has neither been accepted nor given up.
+    pub fn is_new(&self) -> bool {
+        self.open.is_new && !self.has_said_goodbye()
     }
 
     /// Whether the anchor has asked for another to be used.
@@ -262,7 +267,7 @@ impl Connection {
             ToClient::End { is_reading: false } => self.outcome = Some(Ok(())),
             // The goodbye had arrived through an earlier socket, or nobody is left to hear it.
             ToClient::Error { .. } if self.has_said_goodbye() => self.goodbye = Goodbye::Confirmed,
-            ToClient::Error { status, code, message } => {
+            ToClient::Error { status, code, message, .. } => {
                 self.outcome = Some(Err(Error::Refused { status, code, message }));
             }
             ToClient::Move => {

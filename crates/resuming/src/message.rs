@@ -76,6 +76,13 @@ pub struct Open {
     pub request: Request,
 }
 
+impl Open {
+    /// Whether no other socket can have carried the request.
+    pub fn is_first(&self) -> bool {
+        self.is_new && self.age_ms == 0 && self.attempt <= 1
+    }
+}
+
 /// What a client asks of the program. The path is that of the socket's URL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -115,7 +122,14 @@ pub enum ToClient {
         is_reading: bool,
     },
     /// The connection is over, with this HTTP status or WebSocket close code.
-    Error { status: u16, code: u16, message: String },
+    Error {
+        status: u16,
+        code: u16,
+        message: String,
+        /// The status that the 502 stands in for, because the program may have had the request.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cause: Option<u16>,
+    },
     /// The anchor is draining.
     Move,
     /// The `Open` on this socket has reached no program, and never will.

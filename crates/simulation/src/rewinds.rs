@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex};
 use crate::changes::FAULTS;
 use crate::cluster::user_address;
 use crate::guest::Build;
-use crate::history::{STALL_MAX, head_length};
+use crate::history::{STALL_MAX, head_length, says_undone};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::peers::bad_network::BadNetwork;
@@ -46,6 +46,8 @@ struct Seen {
     keys: BTreeMap<String, String>,
     /// By uid, the longest list with which a user has been answered.
     lists: BTreeMap<String, List>,
+    /// The notes whose users were told that nothing was done, with the statuses.
+    undone: BTreeMap<String, u16>,
 }
 
 struct Play<'a> {
@@ -226,8 +228,10 @@ async fn keep_visiting(operator: Operator, credential: String, seen: Arc<Mutex<S
     while !operator.faults_over.is_cancelled() {
         let kind = if chance::one_in(12) { 'X' } else { 'N' };
         let note = format!("{kind}{:07x}", chance::bits() >> 36);
-        if let Some(list) = visit(&operator, &credential, &note, chance::one_in(2)).await {
-            seen.lock().handle_answer(&note, list);
+        match ask(&operator, &credential, &note, chance::one_in(2)).await {
+            Some(Ok(list)) => seen.lock().handle_answer(&note, list),
+            Some(Err(status)) if says_undone(status) => seen.lock().handle_refusal(&note, status),
+            Some(Err(_)) | None => {}
         }
         sleep(chance::millis(200..1_500)).await;
     }
@@ -239,6 +243,16 @@ pub async fn visit(
     note: &str,
     resumes: bool,
 ) -> Option<List> {
+    ask(operator, credential, note, resumes).await?.ok()
+}
+
+/// The error is the status of any other answer.
+async fn ask(
+    operator: &Operator,
+    credential: &str,
+    note: &str,
+    resumes: bool,
+) -> Option<Result<List, u16>> {
     let anchors = operator.cluster.all(Host::Anchor);
     let request = format!("GET /{credential}/{note} HTTP/1.1\r\nHost: anchor\r\n\r\n");
     let answer = async {
@@ -254,15 +268,21 @@ pub async fn visit(
     timeout(STALL_MAX, answer).await?
 }
 
-async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: &str) -> Option<List> {
+async fn exchange(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    request: &str,
+) -> Option<Result<List, u16>> {
     stream.write_all(request.as_bytes()).await.ok()?;
     let mut answer = Vec::with_capacity(2 * LIST_BYTES);
     while stream.read_buf(&mut answer).await.ok()? > 0 {
         let Some(head) = head_length(&answer) else { continue };
-        answer.starts_with(b"HTTP/1.1 200").then_some(())?;
+        match str::from_utf8(answer.get(9..12)?).ok()?.parse().ok()? {
+            200 => {}
+            status => return Some(Err(status)),
+        }
         if let Some(body) = answer.get(head..head + LIST_BYTES) {
             let notes = body.chunks(NOTE_BYTES).take_while(|it| it[0] != 0);
-            return Some(notes.map(|it| String::from_utf8_lossy(it).into()).collect());
+            return Some(Ok(notes.map(|it| String::from_utf8_lossy(it).into()).collect()));
         }
     }
     None
@@ -275,6 +295,19 @@ impl Seen {
         }
         if self.keys.insert(note.to_owned(), key.to_owned()).is_some_and(|first| first != key) {
             violate(format!("repeated request: {note} was carried out twice"));
+        }
+        self.check_undone(note);
+    }
+
+    fn handle_refusal(&mut self, note: &str, status: u16) {
+        tally("requests said to be undone");
+        self.undone.insert(note.to_owned(), status);
+        self.check_undone(note);
+    }
+
+    fn check_undone(&self, note: &str) {
+        if let Some(status) = self.undone.get(note).filter(|_| self.keys.contains_key(note)) {
+            violate(format!("false refusal: {note} got a {status}, and was carried out"));
         }
     }
 

@@ -59,6 +59,7 @@ impl Answer {
             }
             let body = head.body(info.for_head)?;
             let (reusable, status) = (may_reuse(&head, info), head.status);
+            Outcome::remove_denial(&mut head.headers);
             // This error describes only this attempt, so mark the outcome as unknown. "Busy, try
             // again" may even mean that an earlier attempt is still being carried out.
             if head.status >= 400 && earlier_attempts != Outcome::NotSent {

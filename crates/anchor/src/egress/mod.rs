@@ -3,7 +3,6 @@
 mod alpn;
 mod answer;
 mod children;
-mod closed;
 mod effect;
 mod local_ports;
 mod offers;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use driftwood_http::{Notice, StatusCode};
 use driftwood_protocol::naming::{Denial, Lookup};
+use driftwood_protocol::stream::Failure;
 
 use super::route::Route;
 use super::{Admission, Visitor, begin_session, conclude, explain, open_stream};
@@ -63,5 +64,13 @@ pub async fn open(
     hub.directory.remember(&lookup.name, holder);
     // From here on the switchboard hears of a withdrawal.
     port.with(|stream| stream.login.clone_from(&login));
-    login.is_none_or(|it| hub.is_in_force(&it)).then_some(port).ok_or_else(withdrawn)
+    if login.is_none_or(|it| hub.is_in_force(&it)) {
+        return Ok(port);
+    }
+    // A resuming user's request may be on its way already.
+    let is_undone = port.with(|stream| {
+        stream.cut(Failure::PeerLost);
+        stream.is_undone()
+    });
+    Err(if is_undone { withdrawn() } else { withdrawn().in_doubt() })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use driftwood_http::websocket::frame::TEXT;
-use driftwood_http::{Headers, Malformed, Notice, Request, StatusCode};
+use driftwood_http::{COUNT_HEADER, Headers, Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_resuming::frames::{Decoder, accept_key};
@@ -105,12 +105,12 @@ async fn admit(
     wire.flush().await?;
 
     let refuse =
-        |it: Notice| Ok(Admission::Answered(refusal((POLICY_VIOLATION, it.status, &it.message))));
+        |notice, is_undone| Ok(Admission::Answered(refusal(POLICY_VIOLATION, notice, is_undone)));
     let mut decoder = Decoder::new(MESSAGE_BYTES_MAX);
     let open = read_open(wire, &mut decoder).await?;
     let open = match open {
         Ok(open) => open,
-        Err(problem) => return refuse(problem.into()),
+        Err(problem) => return refuse(problem.into(), true),
     };
     let age = Age { stated: Duration::from_millis(open.age_ms), at: answered_at };
     let mut socket = WaitingSocket::new(wire, decoder, &open);
@@ -120,7 +120,7 @@ async fn admit(
         Some(Err(notice))
             if notice.status != StatusCode::SERVICE_UNAVAILABLE || socket.has_waited_in_vain() =>
         {
-            return refuse(notice);
+            return refuse(notice, open.is_first());
         }
         Some(Err(_)) | None => return Ok(Admission::Answered(socket.dismissal())),
     };
@@ -140,7 +140,7 @@ async fn connect(
 ) -> Result<Port, Notice> {
     let mut own = own_headers(&open.request)?;
     route.site.sanitize_request(&mut own);
-    let mut head = merge(route.request.clone(), &open.request, &own);
+    let head = merge(route.request.clone(), &open.request, &own);
     match &route.to {
         Destination::Url(url) => {
             open_stream(hub, *url, Some(Resumption { opening: opening(&head, open)?, age }))
@@ -148,19 +148,27 @@ async fn connect(
                 .map_err(explain)
         }
         Destination::Name(address) => {
-            let purpose = if open.is_new { Purpose::Begin } else { take_up(hub, &address.name) };
-            let settings = hub.settings().await;
-            let (proof, login) =
-                door::authenticate(hub, &settings, address, &mut head, purpose).await?;
+            let (settings, mut open) = (hub.settings().await, open.clone());
+            let (head, (proof, login)) = loop {
+                let purpose =
+                    if open.is_new { Purpose::Begin } else { take_up(hub, &address.name) };
+                let mut head = head.clone();
+                match door::authenticate(hub, &settings, address, &mut head, purpose).await {
+                    // An earlier socket may have begun the connection, before the credential expired.
+                    Err(refusal)
+                        if refusal.status == StatusCode::UNAUTHORIZED
+                            && open.is_new
+                            && !open.is_first() =>
+                    {
+                        open.is_new = false;
+                    }
+                    checked => break (head, checked?),
+                }
+            };
             _ = authenticated.send(());
             let lookup = Lookup { name: address.name.clone(), proof, may_create: open.is_new };
-            by_name::open(
-                hub,
-                &lookup,
-                login,
-                Some(Resumption { opening: opening(&head, open)?, age }),
-            )
-            .await
+            let user = Resumption { opening: opening(&head, &open)?, age };
+            by_name::open(hub, &lookup, login, Some(user)).await
         }
     }
 }
@@ -229,7 +237,8 @@ fn own_headers(request: &message::Request) -> Result<Headers, Malformed> {
         let plain = name.to_ascii_lowercase().replace('_', "-");
         let is_reserved = RESERVED.contains(&&*plain)
             || RESERVED_PREFIXES.iter().any(|prefix| plain.starts_with(prefix))
-            || is_claim(name);
+            || is_claim(name)
+            || plain == COUNT_HEADER;
         if !is_reserved || request.websocket && plain == PROTOCOL_HEADER {
             headers.add(name, value);
         }

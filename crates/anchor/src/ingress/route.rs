@@ -1,6 +1,6 @@
 //! Turns a request for `/<credential>/<rest>` or `/apps/APP/NAME/<rest>` into one for `/<rest>`, and finds whom it is for.
 
-use driftwood_http::{Body, Headers, Notice, Request, StatusCode};
+use driftwood_http::{Body, COUNT_HEADER, Headers, Notice, Request, StatusCode};
 use driftwood_protocol::control::{UrlId, UrlKey};
 
 use super::host_paths;
@@ -67,7 +67,9 @@ impl Route {
     }
 }
 
+/// A program that passed on the count of its caller's tries would have its own first try taken for a repeat.
 pub fn remove_own_headers(headers: &mut Headers) {
+    headers.remove(COUNT_HEADER);
     headers
         .retain(|name, _| !OWN_HEADERS.iter().any(|it| name.to_ascii_lowercase().starts_with(it)));
 }

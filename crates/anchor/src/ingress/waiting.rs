@@ -34,12 +34,11 @@ pub struct WaitingSocket<'a> {
 
 impl<'a> WaitingSocket<'a> {
     pub fn new(wire: &'a mut Wire, decoder: Decoder, open: &Open) -> Self {
-        let is_first = open.is_new && open.age_ms == 0;
         Self {
             wire,
             decoder,
             is_new: open.is_new,
-            is_first,
+            is_first: open.is_first(),
             is_withdrawn: false,
             since: Instant::now(),
         }

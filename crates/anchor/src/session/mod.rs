@@ -406,19 +406,9 @@ impl Session {
         let explained = match &mut self.stage {
             Stage::Raw(_) | Stage::Answering { .. } | Stage::Tunnel(_) => false,
             Stage::WebSocket(_, framer) => framer.close(code, reason, &mut self.outbox),
-            Stage::Asking { site, early_frames, .. } => {
-                // A 503 invites a repeat. That does no harm to a WebSocket's handshake, which carries no message.
-                let is_in_doubt = status == StatusCode::SERVICE_UNAVAILABLE
-                    && early_frames.is_none()
-                    && stream.is_announced()
-                    && !stream.is_refused();
-                let notice = match is_in_doubt {
-                    true => {
-                        let reason = format!("{reason}, and the program may have had this request");
-                        Notice::new(StatusCode::BAD_GATEWAY, reason)
-                    }
-                    false => Notice::new(status, reason),
-                };
+            Stage::Asking { site, .. } => {
+                let notice = Notice::new(status, reason);
+                let notice = if stream.is_undone() { notice } else { notice.in_doubt() };
                 self.outbox.extend(site.refuse(&notice));
                 true
             }
@@ -427,12 +417,11 @@ impl Session {
     }
 }
 
-/// What a user is told of a broken stream: a close code, a status and a reason.
+/// What a user is told of a broken stream: a close code, the status if nothing was done, and a reason.
 fn explain(failure: Failure, stream: &Stream) -> (u16, StatusCode, &'static str) {
     match failure {
         _ if stream.is_login_revoked() && stream.is_announced() => {
-            let reason = "the app's `auth` has changed, and the program may have had this request";
-            (INTERNAL_ERROR, StatusCode::BAD_GATEWAY, reason)
+            (INTERNAL_ERROR, StatusCode::SERVICE_UNAVAILABLE, "the app's `auth` has changed")
         }
         _ if stream.is_login_revoked() => {
             (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, crate::door::Login::WITHDRAWN)

@@ -4,7 +4,7 @@
 //! repeats the answer's head on each stream, so every anchor checks that, and knows what may follow.
 
 use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
-use driftwood_http::{Malformed, Response, ResponseReader, StatusCode};
+use driftwood_http::{Malformed, Notice, Response, ResponseReader, StatusCode};
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use driftwood_protocol::upgrade::STATE_HEADER;
@@ -53,6 +53,8 @@ pub struct Tunnel {
     site: Site,
     decoder: Decoder,
     phase: Phase,
+    /// Whether no other socket can have carried the request.
+    is_first: bool,
     input: Input,
     /// Offsets of the user's bytes: the first on this socket, the next, and the last that was acknowledged.
     input_from: u64,
@@ -86,6 +88,7 @@ impl Tunnel {
             site,
             decoder,
             phase: Phase::Claiming,
+            is_first: open.is_first(),
             input: if request.websocket {
                 Input::Early(Vec::new())
             } else {
@@ -148,7 +151,7 @@ impl Tunnel {
         // A user's mistake loses nothing: the connection can still be taken up.
         if let Err(Malformed(problem)) = self.read_messages(stream, outbox) {
             stream.suspend();
-            self.fail((POLICY_VIOLATION, StatusCode::BAD_REQUEST, problem), outbox);
+            self.fail((POLICY_VIOLATION, StatusCode::BAD_REQUEST, problem), stream, outbox);
         }
     }
 
@@ -164,7 +167,7 @@ impl Tunnel {
         self.report_progress(stream, outbox);
         if let Err(problem) = self.pass_output(stream, outbox) {
             let message = format!("the program's answer cannot be passed on: {problem}");
-            self.fail((INTERNAL_ERROR, StatusCode::BAD_GATEWAY, &message), outbox);
+            self.fail((INTERNAL_ERROR, StatusCode::BAD_GATEWAY, &message), stream, outbox);
             return false;
         }
         if Safeguard::Confirmation.is_disabled() && !stream.is_cut() {
@@ -409,12 +412,12 @@ impl Tunnel {
             {
                 let reason =
                     "this connection is over, has a later socket, or cannot go on from there";
-                self.fail((POLICY_VIOLATION, StatusCode::CONFLICT, reason), outbox);
+                self.fail((POLICY_VIOLATION, StatusCode::CONFLICT, reason), stream, outbox);
             }
-            Ending::Broken(failure) => self.fail(explain(failure, stream), outbox),
+            Ending::Broken(failure) => self.fail(explain(failure, stream), stream, outbox),
             Ending::Clean if self.answer.is_some() => {
                 stream.cut(Failure::PeerLost);
-                self.fail(explain(Failure::Aborted, stream), outbox);
+                self.fail(explain(Failure::Aborted, stream), stream, outbox);
             }
             Ending::Clean => {
                 let is_reading = stream.is_input_open()
@@ -430,9 +433,15 @@ impl Tunnel {
         }
     }
 
-    fn fail(&mut self, error: (u16, StatusCode, &str), outbox: &mut Vec<u8>) {
+    fn fail(
+        &mut self,
+        (code, status, reason): (u16, StatusCode, &str),
+        stream: &Stream,
+        outbox: &mut Vec<u8>,
+    ) {
         self.phase = Phase::Closed;
-        outbox.extend(refusal(error));
+        let is_undone = self.is_first && stream.is_undone();
+        outbox.extend(refusal(code, Notice::new(status, reason), is_undone));
     }
 
     fn close(&mut self, code: u16, outbox: &mut Vec<u8>) {
@@ -446,10 +455,12 @@ fn advise_move(outbox: &mut Vec<u8>) {
     encode_json(&ToClient::Move, None, outbox);
 }
 
-/// An `error`, and the socket's Close.
-pub fn refusal((code, status, message): (u16, StatusCode, &str)) -> Vec<u8> {
+/// An `error`, and the socket's Close. An anchor knows that a request `is_undone` only on its first socket.
+pub fn refusal(code: u16, notice: Notice, is_undone: bool) -> Vec<u8> {
+    let cause = (!is_undone && !notice.is_in_doubt()).then_some(notice.status.as_u16());
+    let Notice { status, message } = if is_undone { notice } else { notice.in_doubt() };
     let (error, mut bytes) =
-        (ToClient::Error { status: status.as_u16(), code, message: message.into() }, Vec::new());
+        (ToClient::Error { status: status.as_u16(), code, message, cause }, Vec::new());
     encode_json(&error, None, &mut bytes);
     encode(CLOSE, &code.to_be_bytes(), None, &mut bytes);
     bytes

@@ -178,6 +178,7 @@ impl Site {
     /// For the answer that accepts a WebSocket, which no browser shows.
     pub fn sanitize_upgrade(&self, headers: &mut Headers) {
         HOST_WIDE.into_iter().for_each(|name| headers.remove(name));
+        driftwood_http::Outcome::remove_denial(headers);
         match &self.origin {
             Origin::Own(key, id) => cookies::sanitize_answer(headers, &self.url, key, *id),
             Origin::Opaque { .. } => {

@@ -5,11 +5,13 @@
 //! 200, or an answer that its page may not read. Breaking the connection would not do, since a load
 //! balancer turns that into a 502. So it gets a stream of events that breaks off.
 
-use driftwood_http::{Headers, Notice, Request, Response};
+use driftwood_http::{Doubt, Headers, Notice, Outcome, Request, Response};
 use driftwood_protocol::timeouts::RETRY_AFTER;
 use serde::{Deserialize, Serialize};
 
 const EVENT_STREAM: &str = "text/event-stream";
+/// A page's SDK goes by these. With credentials, a `*` would expose none.
+const ADVICE_HEADERS: &str = "Retry-After, x-should-retry, Driftwood-Outcome";
 
 /// What a request says about who will read a refusal.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,12 +33,13 @@ impl Recipient {
     }
 
     /// The whole answer, after which the connection closes.
-    pub fn refuse(&self, Notice { status, message }: &Notice) -> Vec<u8> {
-        let mut headers = Headers::default();
+    pub fn refuse(&self, notice: &Notice) -> Vec<u8> {
+        let (Notice { status, message }, mut headers) = (notice, Headers::default());
         // A refusal tells nothing that the page does not know from having the URL.
         if let Some(origin) = &self.page_origin {
             headers.add("Access-Control-Allow-Origin", origin.clone());
             headers.add("Access-Control-Allow-Credentials", "true");
+            headers.add("Access-Control-Expose-Headers", ADVICE_HEADERS);
         }
         match status.as_u16() {
             401 => headers.add("WWW-Authenticate", "Bearer"),
@@ -58,7 +61,10 @@ impl Recipient {
             (*status, if self.asks_for_head { String::new() } else { format!("{message}\n") })
         };
         let reason = status.canonical_reason().unwrap_or_default().into();
-        let head = Response { minor_version: 1, status: status.into(), reason, headers };
+        let mut head = Response { minor_version: 1, status: status.into(), reason, headers };
+        if notice.is_in_doubt() {
+            Outcome::Unknown(Doubt::BadGateway).mark(&mut head);
+        }
         [head.encode(), body.into()].concat()
     }
 }

@@ -43,12 +43,7 @@ impl Switchboard {
             && let Some(serial) = program.waiting.pop_first()
         {
             let slot = program.streams[&serial];
-            // Its user may have been told already that the program has not had it.
-            if self.streams[slot.0].is_cut() {
-                self.with(slot, |stream| stream.orphan());
-            } else {
-                self.announce(link, slot);
-            }
+            self.announce(link, slot);
         }
     }
 

@@ -25,6 +25,18 @@ impl Switchboard {
         }
     }
 
+    /// The guest runs no more. Users get what it has written, and need not wait for its closed requests.
+    pub(super) fn dismiss_users(&mut self, id: ProgramId, epoch: Epoch) {
+        let Some(program) = self.programs.get_mut(&id).filter(|it| !it.fences(epoch)) else {
+            return;
+        };
+        program.dismissed = Some(epoch);
+        let users = program.streams.range(..=Serial::Ingress(u64::MAX)).map(|(_, slot)| *slot);
+        for slot in Vec::from_iter(users) {
+            self.with(slot, |stream| stream.orphan());
+        }
+    }
+
     /// Users who came before the program's app was known are turned away if that has no room for them.
     fn charge_to_app(&mut self, id: ProgramId, app: &str) {
         self.buffers.set_app(id, app);
@@ -33,10 +45,7 @@ impl Switchboard {
         let last_user = program.last_ingress;
         for slot in Vec::from_iter(waiting.rev().take(excess).copied()) {
             self.turned_away.handle_refusal(id, last_user);
-            self.with(slot, |stream| {
-                stream.cut(Failure::Unreachable);
-                stream.orphan();
-            });
+            self.with(slot, |stream| stream.cut(Failure::Unreachable));
         }
     }
 

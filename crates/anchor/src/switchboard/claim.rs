@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Claim, Opening};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::relay::ATTACH_TIMEOUT;
@@ -19,7 +20,8 @@ pub struct Resumption {
 
 /// How long ago a user first asked for its connection, at most. It is read at the moment of use, so that it
 /// includes any time for which this process was paused.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "(Duration, Duration)", into = "(Duration, Duration)")]
 pub struct Age {
     /// What the user said.
     pub stated: Duration,
@@ -33,21 +35,29 @@ impl Age {
     }
 }
 
+/// A handover passes on what was stated, and how long ago.
+impl From<Age> for (Duration, Duration) {
+    fn from(age: Age) -> Self {
+        (age.stated, age.at.elapsed())
+    }
+}
+
+impl From<(Duration, Duration)> for Age {
+    fn from((stated, since): (Duration, Duration)) -> Self {
+        match Instant::now().checked_sub(since) {
+            Some(at) => Self { stated, at },
+            None => Self { stated: stated.saturating_add(since), at: Instant::now() },
+        }
+    }
+}
+
 /// Completes a claim that is about to go to a program with this window. A first request may wait for its
 /// program as long as any other, however short the window.
-///
-/// Returns false if the user must ask again, since only it can say whether its request may still begin.
-pub(super) fn complete(claim: &mut Claim, age: Option<Age>, window_ms: u64) -> bool {
-    let was_new = claim.is_new;
+pub(super) fn complete(claim: &mut Claim, age: Age, window_ms: u64) {
     claim.window_ms = window_ms;
     let window = Duration::from_millis(window_ms);
-    claim.is_new &= match age {
-        Some(age) if age.stated.is_zero() => age.read() < window.max(ATTACH_TIMEOUT),
-        Some(age) => age.read() < window,
-        // A handover has lost it.
-        None => claim.attempt <= 1,
-    };
-    age.is_some() || claim.is_new == was_new
+    let limit = if age.stated.is_zero() { window.max(ATTACH_TIMEOUT) } else { window };
+    claim.is_new &= age.read() < limit;
 }
 
 #[cfg(test)]
@@ -57,10 +67,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_first_request_that_a_paused_anchor_has_held_for_the_window_begins_nothing() {
         let age = Age { stated: Duration::ZERO, at: Instant::now() };
-        tokio::time::advance(Duration::from_secs(200)).await;
+        tokio::time::advance(Duration::from_secs(100)).await;
+        // A successor takes over.
+        let age = Age::from(<(Duration, Duration)>::from(age));
+        tokio::time::advance(Duration::from_secs(100)).await;
         for (window_ms, may_begin) in [(200_000, false), (200_001, true)] {
             let mut claim = Claim { attempt: 1, is_new: true, ..Claim::default() };
-            complete(&mut claim, Some(age), window_ms);
+            complete(&mut claim, age, window_ms);
             assert_eq!(claim.is_new, may_begin);
         }
     }

@@ -284,6 +284,7 @@ impl Switchboard {
                     self.search.hurry(program);
                 }
             }
+            ToAnchor::Dismiss(Retirement { program, epoch }) => self.dismiss_users(program, epoch),
             ToAnchor::Fates(fates) => {
                 fates.into_iter().for_each(|(id, it)| self.handle_fate(id, it))
             }
@@ -473,7 +474,7 @@ impl Switchboard {
         self.record(id);
         self.review(id);
         let program = self.programs.get_mut(&id).expect("it has just been made");
-        if program.standing == Standing::Gone {
+        if program.standing == Standing::Gone || program.dismissed >= Some(program.epoch) {
             return Err(Refusal::Ended);
         }
         if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0
@@ -576,12 +577,7 @@ impl Switchboard {
         if let Serial::Egress(_) = serial {
             self.dialled.give_back(program, 1);
         }
-        self.with(slot, |stream| {
-            stream.hang_up();
-            if !stream.is_announced() {
-                stream.orphan();
-            }
-        });
+        self.with(slot, Stream::hang_up);
     }
 
     fn insert(&mut self, id: ProgramId, serial: Serial) -> Slot {
@@ -607,9 +603,9 @@ impl Switchboard {
         let stream = &mut self.streams[slot.0];
         stream.set_waiting(None);
         if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut()
-            && !claim::complete(claim, stream.first_asked, self.programs[&stream.program].resume_ms)
+            && let Some(age) = stream.first_asked
         {
-            stream.suspend();
+            claim::complete(claim, age, self.programs[&stream.program].resume_ms);
         }
         match stream.resume(link, Progress::default()) {
             Ok(()) => {

@@ -28,6 +28,8 @@ pub struct Program {
     pub access: EncryptedAccess,
     /// How often it has ended. It may have been retried since.
     pub endings: u64,
+    /// The last incarnation that takes no more users, though its effects go on.
+    pub dismissed: Option<Epoch>,
     pub last_ingress: u64,
     /// The last streams of which it has sent a frame. No egress serial up to that is dialled again.
     pub used: Serials,

@@ -125,11 +125,12 @@ pub struct Stream {
     /// Whether its socket was dropped for its user's silence.
     #[serde(skip)]
     is_silent: bool,
-    /// The earliest that its user may have first asked for the connection, if that is known.
-    #[serde(skip)]
+    /// The earliest that its user may have first asked for the connection, if it can resume.
     pub(super) first_asked: Option<Age>,
     /// Whether the program is known to have taken it.
     pub(super) is_admitted: bool,
+    /// Whether its host has said that the guest has seen none of it, and never will.
+    is_turned_away: bool,
     /// Only one task waits for this, so the order in which Tokio wakes them does not matter.
     #[serde(skip)]
     admission: Option<watch::Sender<Admission>>,
@@ -252,11 +253,20 @@ impl Stream {
         }
     }
 
-    /// Breaks both directions. The program still gets the input that came before.
+    /// Breaks both directions. A program that has been told of it still gets the input that came before.
+    /// Any other never hears of it, since its user may now be told that nothing was done.
     pub fn cut(&mut self, failure: Failure) {
         self.cut.get_or_insert(failure);
         self.end(Ending::Broken(failure));
         self.refuse_output();
+        if !self.is_announced() {
+            self.orphan();
+        }
+    }
+
+    /// Whether no guest has seen any of it, or ever will. Only then may its user be told that nothing was done.
+    pub fn is_undone(&self) -> bool {
+        self.orphaned && (!self.is_announced() || self.is_turned_away)
     }
 
     /// The socket is lost. Returns false unless its user may take the connection up through another.
@@ -270,14 +280,10 @@ impl Stream {
 
     /// Sees to it that its claim begins no connection. Returns false if it is too late for that.
     pub fn withdraw(&mut self) -> bool {
-        let (None, Some(Opening::Resumable { claim, .. })) =
-            (self.link, self.opening.as_deref_mut())
-        else {
-            return false;
-        };
-        claim.is_new = false;
-        self.cut(Failure::AnchorLost);
-        true
+        if !self.is_announced() {
+            self.cut(Failure::AnchorLost);
+        }
+        !self.is_announced()
     }
 
     /// Whether its user would give a request up by moving. That may have reached the program, so it cannot be
@@ -384,7 +390,6 @@ impl Stream {
         if self.is_waiting() && !self.is_cut() {
             self.queueing = Queueing::Refused;
             self.cut(Failure::Unreachable);
-            self.orphan();
         }
     }
 
@@ -430,6 +435,7 @@ impl Stream {
             is_silent: false,
             first_asked: None,
             is_admitted: false,
+            is_turned_away: false,
             admission: None,
             close: None,
             is_draining: false,
@@ -526,6 +532,7 @@ impl Stream {
             }
             Frame::Stop => self.input.handle_stop(),
             Frame::Reset(failure) => {
+                self.is_turned_away = failure == Failure::Unreachable;
                 self.cut(failure);
                 self.orphan();
             }
@@ -640,9 +647,6 @@ impl Stream {
         if self.came_by_url {
             self.is_url_revoked = true;
             self.cut(Failure::PeerLost);
-            if !self.is_announced() {
-                self.orphan();
-            }
             self.wake();
         }
     }

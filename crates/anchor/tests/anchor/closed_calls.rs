@@ -8,9 +8,9 @@ use driftwood_protocol::stream::{CHILD_IS_BEHIND, Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, Frame, Offset, ProgramId, Retry, Serial};
 use tokio::time::{sleep, timeout};
 
-use crate::effects::{HTTP, open, post, read_request};
+use crate::effects::{HTTP, OK, open, post, read_request};
 use crate::executor::{Executor, PROGRAM};
-use crate::rig::Rig;
+use crate::rig::{Peer, Rig, Server};
 
 const RECEIPT: &str = "HTTP/1.1 202";
 
@@ -163,4 +163,70 @@ async fn a_closed_request_that_its_server_does_not_take_gets_no_receipt() {
     let _unread = executor.during(server.accept()).await;
     let in_doubt = (String::new(), Ending::Broken(Failure::Unknown));
     assert_eq!(executor.read_to_end(serial).await, in_doubt);
+}
+
+/// Leaves the anchor with an idle connection.
+async fn first_call(executor: &mut Executor, server: &mut Server, rule: &EgressRule) -> Peer {
+    let serial = post(executor, rule);
+    let mut upstream = executor.during(server.accept()).await;
+    read_request(&mut upstream).await;
+    upstream.write(OK).await;
+    executor.read_to_end(serial).await;
+    upstream
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_closed_before_it_is_sent_gets_a_new_connection() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let _idle = first_call(&mut executor, &mut server, &rule).await;
+    let serial = open(&mut executor, &rule, 1);
+    close(&executor, serial);
+    executor.write(serial, "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}");
+    executor.end(serial);
+    let fresh = timeout(Duration::from_secs(60), executor.during(server.accept())).await;
+    read_request(&mut fresh.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_request_on_an_idle_connection_is_repeated_or_in_doubt_unless_it_is_answered() {
+    for hangs_up in [true, false] {
+        let rig = Rig::on_pipes().await;
+        let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+        let idle = first_call(&mut executor, &mut server, &rule).await;
+        let serial = post(&mut executor, &rule);
+        executor.during(sleep(Duration::from_millis(10))).await;
+        close(&executor, serial);
+        executor.during(sleep(Duration::from_secs(3))).await;
+        let _idle = (!hangs_up).then_some(idle);
+        let (answer, ending) = executor.read_to_end(serial).await;
+        match hangs_up {
+            true => assert_eq!((&*answer, ending), ("", Ending::Broken(Failure::Unknown))),
+            false => assert!(answer.contains("Driftwood-Outcome: unknown"), "{answer}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_upload_that_is_answered_early_goes_on_while_it_is_read_and_is_otherwise_in_doubt()
+{
+    for read_mib in [16, 4] {
+        let rig = Rig::on_pipes().await;
+        let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+        let serial = open(&mut executor, &rule, 1);
+        close(&executor, serial);
+        executor.write(serial, format!("PUT / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", 16 << 20));
+        executor.write(serial, vec![b'x'; 16 << 20]);
+        executor.end(serial);
+        let mut upstream = executor.during(server.accept()).await;
+        upstream.read_head().await;
+        upstream.write(OK).await;
+        for _ in 0..read_mib {
+            executor.during(sleep(Duration::from_secs(5))).await;
+            upstream.read(1 << 20).await;
+        }
+        let answer = executor.read_to_end(serial).await.0;
+        let status = if read_mib == 16 { RECEIPT } else { "HTTP/1.1 424" };
+        assert!(answer.starts_with(status), "{answer}");
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use driftwood_net::{Encoding, Socket, handshake};
 use driftwood_protocol::link::{FromAnchor, Holdings, Retirement, Seen, ToAnchor};
 use driftwood_protocol::round::Round;
-use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
+use driftwood_protocol::stream::{Claim, Ending, Opening, Receiver, Sender};
 use driftwood_protocol::timeouts::KEEPALIVE;
 use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 use tokio::sync::mpsc;
@@ -138,6 +138,18 @@ impl Executor {
         }
         self.accepted += 1;
         Serial::Ingress(self.accepted)
+    }
+
+    /// The same for a user who can resume.
+    pub async fn accept_claim(&mut self) -> (Serial, Claim) {
+        loop {
+            if let FromAnchor::Frame(_, serial, Frame::Open(opening)) = self.next().await
+                && let Opening::Resumable { claim, .. } = *opening
+            {
+                self.count_refusal();
+                return (serial, claim);
+            }
+        }
     }
 
     pub fn open(&mut self, opening: Opening) -> Serial {

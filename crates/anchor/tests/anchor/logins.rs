@@ -302,10 +302,10 @@ async fn an_expired_credential_takes_a_connection_up_and_begins_none() {
     let ticket = Ticket { name: "chat/a".into(), tenure: Tenure(1), generation: 0, terms };
     let ticket = ticket.sign(&settings().url_key);
     for credential in [token(1, &json!({ "exp": 1_000 })), ticket] {
-        for (is_new, status) in [(true, 401), (false, 404)] {
+        for (is_new, field, status) in [(true, "status", 401), (false, "cause", 404)] {
             let path = format!("/apps/chat/a/?ticket={credential}");
             let mut user = Tunnel::open(&product.0, &path, json!({ "is_new": is_new })).await;
-            assert_eq!(product.lead_until(user.next()).await["status"], status, "{credential}");
+            assert_eq!(product.lead_until(user.next()).await[field], status, "{credential}");
         }
     }
 }

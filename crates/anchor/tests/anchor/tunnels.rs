@@ -102,7 +102,7 @@ async fn a_repeated_goodbye_that_the_program_refuses_is_not_asked_for_again() {
     user.say(json!({"type": "bye"})).await;
     let serial = executor.accept().await;
     executor.send(ToAnchor::Frame(executor.program, serial, Frame::Reset(Failure::Aborted)));
-    assert_eq!(user.next().await["status"], 409);
+    assert_eq!(user.next().await["cause"], 409);
 }
 
 #[tokio::test(start_paused = true)]
@@ -245,7 +245,7 @@ async fn a_request_in_doubt_is_told_to_move_only_if_its_repeat_would_last_as_lon
     }
 }
 
-fn path_with_ticket(expires_at_ms: u64) -> String {
+pub fn path_with_ticket(expires_at_ms: u64) -> String {
     let terms = Terms { expires_at_ms, ..Terms::default() };
     let ticket = Ticket { name: "chat/a".into(), tenure: Tenure(1), generation: 0, terms };
     format!("/apps/chat/a/?ticket={}", ticket.sign(&settings().url_key))
@@ -273,7 +273,8 @@ async fn an_expired_ticket_no_longer_reaches_a_program_that_has_had_no_connectio
             let serial = executor.accept().await;
             executor.send(ToAnchor::Frame(PROGRAM, serial, refusal));
         }
-        assert_eq!(executor.during(user.until("error")).await["status"], status);
+        let error = executor.during(user.until("error")).await;
+        assert_eq!((&error["status"], &error["cause"]), (&json!(502), &json!(status)));
     }
 }
 

@@ -171,3 +171,15 @@ test("a page that is leaving says so, and then runs as far ahead as its anchor a
     assert.deepEqual(socket.sent[0], { type: "leaving", sent: 300_000 });
   }
 });
+
+test("a request that has left is tried for two minutes, however many sockets it loses before it is accepted", () => {
+  const { sockets, errors, next } = connect();
+  for (let lost = 0; lost < 4; lost++) {
+    const socket = next();
+    for (let second = 0; second < 12; second++, pass(1000)) socket.hear({ type: "pong" });
+    socket.events.close();
+  }
+  assert.deepEqual(errors, []);
+  for (; errors.length === 0; pass(100)) if (!sockets.at(-1).isClosed) sockets.at(-1).events.close("refused");
+  assert.ok(Date.now() >= 120_000 && Date.now() < 140_000);
+});

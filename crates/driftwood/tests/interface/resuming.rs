@@ -64,12 +64,13 @@ impl Socket {
     }
 
     /// The status of the error that ends it.
+    /// Its status, or the one that a 502 stands in for.
     fn refusal(mut self) -> Result<Value> {
         loop {
             let Message::Text(text) = self.0.0.read()? else { continue };
             let message: Value = serde_json::from_str(&text)?;
             if message["type"] == "error" {
-                return Ok(message["status"].clone());
+                return Ok(message.get("cause").unwrap_or(&message["status"]).clone());
             }
         }
     }

@@ -291,7 +291,9 @@ impl History {
         let is_between_lives = text.contains(RESTARTING) || text.contains(UNREGISTERED);
         let is_excused = self.rules.anchors_may_die && is_between_lives
             || death.is_some_and(|(_, by)| now <= *by + WIND_DOWN || text.contains(UNREGISTERED));
-        require!(status == 503 && is_excused, Reset, "{anchor} refused a user: {status} {text}");
+        // A drain's deadline may fall after the program has been given the handshake.
+        let is_going = status == 503 || status == 502 && text.contains(RESTARTING);
+        require!(is_going && is_excused, Reset, "{anchor} refused a user: {status} {text}");
         Ok(None)
     }
 

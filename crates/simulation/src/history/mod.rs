@@ -25,7 +25,7 @@ pub use self::effects::{Attempt, EffectId, Outcome};
 use self::impairments::Impairments;
 pub use self::impairments::{Impairment, Needs};
 use self::programs::ProgramHistory;
-pub use self::refusals::Refusals;
+pub use self::refusals::{Refusals, says_undone};
 use crate::guest::Record;
 use crate::traces::Keeping;
 use crate::world::{Host, tally, violate};

@@ -1,6 +1,6 @@
-//! A request that admission has refused never reaches its program. In an overload, each user's request has a number.
+//! A request whose user is told anything but a 502 by Driftwood never reaches its program. Each has a number.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,6 +9,12 @@ use crate::world::{tally, violate};
 
 const HEADER: &str = "Visit: ";
 const DIGITS: usize = 8;
+const IN_DOUBT: u16 = 502;
+
+/// Whether Driftwood's own answer with this status promises that the request never runs.
+pub fn says_undone(status: u16) -> bool {
+    status != IN_DOUBT
+}
 
 /// Clones share it.
 #[derive(Clone, Default)]
@@ -17,7 +23,8 @@ pub struct Refusals(Arc<Mutex<Requests>>);
 #[derive(Default)]
 struct Requests {
     count: u32,
-    refused: BTreeSet<u32>,
+    /// With their statuses.
+    refused: BTreeMap<u32, u16>,
     delivered: BTreeSet<u32>,
 }
 
@@ -29,23 +36,19 @@ impl Refusals {
         (*count, format!("{HEADER}{count:0DIGITS$}\r\n"))
     }
 
-    /// Whether a 503 with this body is admission's.
-    pub fn handle_503(&self, number: u32, body: &[u8]) -> bool {
-        let is_admissions = String::from_utf8_lossy(body).contains("no room for another turn");
-        if is_admissions {
-            self.0.lock().refused.insert(number);
+    /// Driftwood has answered in the program's place.
+    pub fn handle_refusal(&self, number: u32, status: u16) {
+        if says_undone(status) {
+            tally("requests said to be undone");
+            self.0.lock().refused.insert(number, status);
             self.check(number);
         }
-        is_admissions
     }
 
     /// A program has written these bytes. It echoes each request that it reads.
     pub fn handle_output(&self, bytes: &[u8]) {
-        if self.0.lock().count == 0 {
-            return;
-        }
-        let lines = bytes.windows(HEADER.len() + DIGITS);
-        let digits = lines.filter_map(|it| it.strip_prefix(HEADER.as_bytes()));
+        let starts = memchr::memmem::find_iter(bytes, HEADER).map(|at| at + HEADER.len());
+        let digits = starts.filter_map(|at| bytes.get(at..at + DIGITS));
         for number in digits.filter_map(|it| str::from_utf8(it).ok()?.parse().ok()) {
             tally("numbered requests read");
             self.0.lock().delivered.insert(number);
@@ -55,8 +58,10 @@ impl Refusals {
 
     fn check(&self, number: u32) {
         let Requests { refused, delivered, .. } = &*self.0.lock();
-        if refused.contains(&number) && delivered.contains(&number) {
-            violate(format!("false refusal: visit {number} got a 503, and reached its program"));
+        if let Some(status) = refused.get(&number).filter(|_| delivered.contains(&number)) {
+            violate(format!(
+                "false refusal: visit {number} got a {status}, and reached its program"
+            ));
         }
     }
 }

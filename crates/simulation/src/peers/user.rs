@@ -100,16 +100,12 @@ impl User {
             (Either::Left(stream), None)
         };
         let (reader, writer) = tokio::io::split(stream);
-        let is_overloaded = now() < self.cluster.history().overloaded_until;
-        let (number, header) =
-            is_overloaded.then(|| self.cluster.refusals.number_request()).unzip();
-        let transcript =
-            Transcript::new(self.program, &self.credential, &header.unwrap_or_default());
+        let (number, header) = self.cluster.refusals.number_request();
+        let transcript = Transcript::new(self.program, &self.credential, &header);
         let received = BytesMut::with_capacity(1024);
         let mut visit = Visit {
             user: self,
             anchor,
-            number,
             connected_at: now(),
             reader,
             writer,
@@ -125,6 +121,9 @@ impl User {
         };
         let Err(end) = visit.converse(faults_over).await;
         tracing::debug!(program = %self.program, ?anchor, ?end, close_reason = ?visit.transcript.close_reason);
+        if let Some(CloseReason::Refused(status)) = visit.transcript.close_reason {
+            self.cluster.refusals.handle_refusal(number, status);
+        }
         match carrier.filter(|_| !matches!(end, End::Vanished)) {
             Some(carrier) => visit.judge_resuming(&end, carrier.await.expect("it does not panic")),
             None => visit.judge(&end),
@@ -136,8 +135,6 @@ impl User {
 struct Visit<'a> {
     user: &'a User,
     anchor: Pid,
-    /// That of its request, in an overload.
-    number: Option<u32>,
     connected_at: Duration,
     reader: ReadHalf<Either<Stream, DuplexStream>>,
     writer: WriteHalf<Either<Stream, DuplexStream>>,
@@ -410,7 +407,10 @@ impl Visit<'_> {
             (End::Closed, None) => {
                 return self.report_violation("false end: its connection was closed cleanly");
             }
-            (_, Some(CloseReason::Refused(503))) if self.is_refused_by_admission() => {
+            (_, Some(CloseReason::Refused(503)))
+                if self.connected_at < history.overloaded_until
+                    && self.says("no room for another turn") =>
+            {
                 Some(Cause::Overload)
             }
             // A program that is exiting, with any code, accepts nobody.
@@ -422,6 +422,7 @@ impl Visit<'_> {
                 })
             }
             (_, Some(CloseReason::Closed(SERVICE_RESTART))) => draining,
+            (_, Some(CloseReason::Refused(502))) if self.says("anchor is restarting") => draining,
             (_, Some(CloseReason::Closed(INTERNAL_ERROR) | CloseReason::Refused(410 | 502))) => {
                 history.explain_ending(program)
             }
@@ -443,9 +444,9 @@ impl Visit<'_> {
         }
     }
 
-    /// Call it after a 503, whose body is then all that is left unread.
-    fn is_refused_by_admission(&self) -> bool {
-        self.number.is_some_and(|it| self.user.cluster.refusals.handle_503(it, &self.received))
+    /// Call it after a refusal, whose body is then all that is left unread.
+    fn says(&self, words: &str) -> bool {
+        String::from_utf8_lossy(&self.received).contains(words)
     }
 
     fn report_violation(&self, wrong: &str) {

@@ -355,18 +355,6 @@ fn a_zombie_that_an_anchor_without_a_controller_has_never_heard_of_is_fenced_by_
 }
 
 #[test]
-fn a_user_whose_repeated_request_has_lost_its_age_is_made_to_ask_again() {
-    for (attempt, is_new, must_ask) in [(2, true, true), (1, true, false), (2, false, false)] {
-        let mut board = switchboard();
-        let claim = driftwood_protocol::stream::Claim { attempt, is_new, ..Default::default() };
-        let opening = Opening::Resumable { claim, request: Bytes::new() };
-        let user = board.connect(PROGRAM, Some(opening)).unwrap();
-        attach(&mut board, A, 1, Holdings::default());
-        assert_eq!(board.with(user, |stream| stream.is_suspended()), must_ask);
-    }
-}
-
-#[test]
 fn the_last_input_of_a_resuming_user_who_has_left_is_kept_until_the_program_releases_it() {
     let mut board = switchboard();
     attach(&mut board, A, 1, Holdings::default());

@@ -8,6 +8,10 @@
 //! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
 //! and each stream says which attempt it is.
 
+mod calls;
+mod closed;
+mod failures;
+
 use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::pin;
@@ -15,19 +19,18 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Doubt, Malformed, Notice, Outcome, Response, ResponseReader, StatusCode};
+use driftwood_http::{Malformed, Notice, Response, ResponseReader, StatusCode};
 use driftwood_net::within;
 use driftwood_protocol::answer_pieces::FollowUp;
-use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use driftwood_tasks::yield_turn;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
 use super::answer::{Answer, RequestInfo};
-use super::children::{self, Handled};
-use super::offers::{self, AtChild, OFFERS_MAX, Offer};
+use super::offers::Offer;
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{
@@ -36,22 +39,17 @@ use super::resuming::{
 use super::secrets::Secrets;
 use super::upload::{SLICE_BYTES, Upload};
 use super::watching::Watching;
-use super::{closed, dial_once, log_refusal, own_ticket, upstreams};
+use super::{dial_once, log_refusal, own_ticket, upstreams};
 use crate::handover::Task;
 use crate::hub::Port;
-use crate::metrics::FAILED_EFFECTS;
-use crate::switchboard::{Close, Demand, Output, Refusal, Stream};
+use crate::outside;
+use crate::switchboard::{Close, Demand, Output, Stream};
 use crate::wire::Wire;
-use crate::{ingress, outside};
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
 const DIALS_MAX: u8 = 8;
 /// Doubles each time, so that all the dials, or all the attempts, outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-/// How long a server may take nothing of a request whose answer nobody waits for any more.
-const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
-const ABANDONED_GRACE: Duration = Duration::from_secs(1);
 /// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
 const FIRST_DIAL_GRACE: Duration = Duration::from_millis(800);
 const READS_PER_TURN: usize = 4;
@@ -84,6 +82,8 @@ enum Stage {
     },
     Asking(Question),
     Answering(Reply),
+    /// The server has accepted a closed request before it had all of it.
+    Delivering(Upload),
     /// The attempt has failed, and the program is to make another after a pause.
     BackingOff,
 }
@@ -95,6 +95,8 @@ struct Question {
     info: RequestInfo,
     received: ResponseReader,
     includes: Includes,
+    /// Whether its connection has been idle, so that the server may close that unread.
+    is_reused: bool,
 }
 
 impl Effect {
@@ -116,7 +118,7 @@ impl Effect {
     }
 
     pub fn needs_socket(&self) -> bool {
-        matches!(self.stage, Stage::Asking(_) | Stage::Answering(_))
+        matches!(self.stage, Stage::Asking(_) | Stage::Answering(_) | Stage::Delivering(_))
     }
 }
 
@@ -186,7 +188,10 @@ impl Attempt<'_> {
             *stage = match stage {
                 Stage::Receiving { key, outgoing } => self.receive(key, outgoing).await?,
                 Stage::Dialling { key, request, info, failures } => {
+                    let idle = self.reuse(*info, *failures);
+                    let is_reused = idle.is_some();
                     *wire = Some(match self.rule.to.app() {
+                        _ if is_reused => idle?,
                         // Boxed, or every effect's task would carry the room for it.
                         Some(app) => {
                             let call = self.call(app, key, request, info, *failures);
@@ -207,10 +212,12 @@ impl Attempt<'_> {
                         info: *info,
                         received: ResponseReader::default(),
                         includes,
+                        is_reused,
                     })
                 }
                 Stage::Asking(question) => self.unless_cut(self.ask(question, wire)).await?,
                 Stage::Answering(reply) => self.finish(reply, wire).await?,
+                Stage::Delivering(upload) => self.unless_cut(self.deliver(upload, wire)).await?,
                 Stage::BackingOff => self.unless_cut(self.ask_for_another()).await?,
             };
         }
@@ -273,66 +280,6 @@ impl Attempt<'_> {
         }
     }
 
-    async fn call(
-        &self,
-        app: &str,
-        key: &str,
-        request: &mut Bytes,
-        info: &mut RequestInfo,
-        failures: u8,
-    ) -> Option<Wire> {
-        let (attempt, interface) = (self.number, self.interface);
-        let opening = Opening::FromParent { key: key.to_owned(), attempt, interface };
-        let handling = async {
-            if failures > 0 {
-                sleep(offers::pause(failures)).await;
-            }
-            children::handle(self.port, app, key, opening, request).await
-        };
-        let handled = tokio::select! {
-            biased;
-            () = self.until_cancelled(attempt == 1 && failures == 0) => return None,
-            handled = handling => handled,
-        };
-        match handled {
-            Ok(Handled::Call { wire, rewritten, at_child }) => {
-                let (key, number) = (key.to_owned(), failures.saturating_add(1));
-                let offer = Offer { key, request: request.clone(), info: *info, number, at_child };
-                **self.offer.lock() = Some(Box::new(offer));
-                (*request, info.in_isolation) = (rewritten, true);
-                Some(wire)
-            }
-            Ok(Handled::Done(answer)) => self.answer(answer),
-            Err(notice) => self.refuse(&notice, info.for_head),
-        }
-    }
-
-    fn at_child(&self) -> Option<AtChild> {
-        self.offer.lock().as_ref().map(|it| it.at_child.clone())
-    }
-
-    /// A parent that awaits the answer is told in the end. One that has closed the call cannot be.
-    fn offer_again(&self, Offer { key, request, info, number, .. }: Offer) -> Option<Stage> {
-        let is_awaited = self.port.with(|stream| stream.close().is_none());
-        // A host that has journaled a call turns it away only if its guest ends without accepting it.
-        if request.is_empty() {
-            return self.refuse(&ingress::explain(Refusal::Ended), info.for_head);
-        }
-        if is_awaited && number >= OFFERS_MAX || !self.port.charge(request.len()) {
-            return self.refuse(&offers::stays_full(), info.for_head);
-        }
-        Some(Stage::Dialling { key, request, info, failures: number })
-    }
-
-    /// Lets go of the copy of a call once its child has taken it, since the answer may take hours.
-    async fn forget_taken_call<T>(&self) -> T {
-        if let Some(mut at_child) = self.at_child() {
-            Box::pin(at_child.until_journaled()).await;
-            self.offer.lock().iter_mut().for_each(|it| it.request = Bytes::new());
-        }
-        pending().await
-    }
-
     async fn get_ticket(&self, request: &[u8], info: RequestInfo) -> Option<Wire> {
         match own_ticket::handle(self.port, request).await {
             Ok(answer) => self.answer(&answer),
@@ -340,19 +287,16 @@ impl Attempt<'_> {
         }
     }
 
-    async fn connect(&self, info: RequestInfo, is_first_dial: bool) -> io::Result<Wire> {
-        let upstreams = &self.port.hub.upstreams;
-        // A server may close an idle connection just as we write. Only a request that can be
-        // repeated takes that risk, and only once.
-        let may_risk = self.rule.retry != Retry::Never && is_first_dial;
-        if may_risk
-            && !info.in_isolation
-            && let Some(idle) =
-                upstreams.reuse(self.port.with(|stream| stream.program()), self.rule)
-        {
-            return Ok(idle);
-        }
-        dial_once(self.port, self.rule).await
+    /// A server may close an idle connection just as we write. Only a request that can be repeated takes
+    /// that risk, only once, and only if its guest will wait to find out.
+    fn reuse(&self, info: RequestInfo, failures: u8) -> Option<Wire> {
+        let is_first_dial = self.number == 1 && failures == 0;
+        let has_paused = !self.server.lock().asked_pause.is_zero();
+        let (program, is_awaited) =
+            self.port.with(|it| (it.program(), !closed::is_unawaited(it) && !it.is_cut()));
+        let may_risk = self.rule.retry != Retry::Never && is_first_dial && !has_paused;
+        (may_risk && is_awaited && !info.in_isolation)
+            .then(|| self.port.hub.upstreams.reuse(program, self.rule))?
     }
 
     async fn dial(&self, info: RequestInfo, failures: &mut u8) -> Option<Wire> {
@@ -365,7 +309,7 @@ impl Attempt<'_> {
             let dialled = tokio::select! {
                 biased;
                 () = self.until_cancelled(is_first) => return None,
-                dialled = self.connect(info, is_first) => dialled,
+                dialled = dial_once(self.port, self.rule) => dialled,
             };
             let error = match dialled {
                 Ok(wire) => return Some(wire),
@@ -491,6 +435,9 @@ impl Attempt<'_> {
         });
         let upload = std::mem::take(&mut question.upload);
         let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
+        if is_early && self.port.with(|stream| stream.close().is_some()) {
+            return Some(Stage::Delivering(upload));
+        }
         let (held, inflater) = (is_early.then(Vec::new), answer.inflater());
         let mut reply = Reply { upload, answer, held, events, inflater };
         let after_head = Some(question.received.rest());
@@ -574,48 +521,6 @@ impl Attempt<'_> {
         None
     }
 
-    /// Returns nothing if the guest has given up, and the server has not answered soon after.
-    ///
-    /// It waits for as long as the guest does: a tool may work for hours before it responds, and
-    /// giving up would run it again. TCP keepalive ends the wait if the server's machine is gone.
-    async fn await_head(&self, question: &mut Question, wire: &mut Wire) -> Option<Head> {
-        tokio::select! {
-            biased;
-            head = poll_fn(|cx| self.poll_head(question, wire, cx)) => return Some(head),
-            () = self.port.until(|stream| closed::is_unawaited(stream).then_some(())) => {}
-        }
-        if let Some(mut at_child) = self.at_child() {
-            tokio::select! {
-                biased;
-                head = poll_fn(|cx| self.poll_head(question, wire, cx)) => return Some(head),
-                () = Box::pin(at_child.until_journaled()) => self.port.with(closed::confirm),
-                () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
-            }
-        }
-        // Later requests wait for this one, but not for long if it has been given up.
-        let is_given_up = self.port.with(|stream| stream.close() == Some(Close::GivenUp));
-        let (began, mut progress) = (Instant::now(), (Instant::now(), usize::MAX));
-        while !(is_given_up && question.upload.is_delivered(wire)) {
-            let head = poll_fn(|cx| self.poll_head(question, wire, cx));
-            if let Ok(head) = timeout(closed::DELIVERY_CHECK_EVERY, head).await {
-                return Some(head);
-            }
-            let bytes_left = question.upload.bytes_left(wire);
-            if question.upload.is_delivered(wire) {
-                break;
-            } else if bytes_left != progress.1 {
-                progress = (Instant::now(), bytes_left);
-            } else if progress.0.elapsed() >= ABANDONED_UPLOAD_TIMEOUT {
-                return None;
-            }
-            if is_given_up && began.elapsed() >= ABANDONED_GRACE {
-                self.port.with(closed::confirm);
-            }
-        }
-        self.port.with(closed::confirm);
-        timeout(ABANDONED_GRACE, poll_fn(|cx| self.poll_head(question, wire, cx))).await.ok()
-    }
-
     /// Reads while it writes, because a server may refuse a long request without reading it all.
     fn poll_head(
         &self,
@@ -697,7 +602,7 @@ impl Attempt<'_> {
             tokio::select! {
                 biased;
                 is_delivered = upload.deliver(open, self.port) => is_delivered.then_some(())?,
-                () = self.until_upload_is_abandoned() => return None,
+                () = self.until_closing() => return None,
             }
             if is_complete {
                 self.answer::<()>(held);
@@ -714,11 +619,10 @@ impl Attempt<'_> {
         None
     }
 
-    async fn until_upload_is_abandoned(&self) {
-        self.port.until(|stream| (stream.demand(0) == Demand::Gone).then_some(())).await;
+    /// Ready at a drain's deadline.
+    async fn until_closing(&self) {
         let is_closing = Output::Ended(Ending::Broken(Failure::AnchorLost));
-        let closing = self.port.until(|stream| (stream.output() == is_closing).then_some(()));
-        _ = timeout(ABANDONED_UPLOAD_TIMEOUT, closing).await;
+        self.port.until(|stream| (stream.output() == is_closing).then_some(())).await;
     }
 
     fn poll_body(
@@ -730,7 +634,9 @@ impl Attempt<'_> {
     ) -> Poll<Result<(), Break>> {
         let (mut demand, reading) = self.port.with(|stream| {
             stream.watch(cx.waker());
-            closed::confirm(stream);
+            if reply.held.is_none() {
+                closed::confirm(stream);
+            }
             (stream.demand(read_ahead_bytes), stream.reading())
         });
         watching.follow(reading);
@@ -764,42 +670,6 @@ impl Attempt<'_> {
         let asked_pause = self.server.lock().asked_pause.min(ASKED_PAUSE_MAX);
         sleep(backoff(self.number).max(asked_pause)).await;
         self.cut(Failure::Unknown)
-    }
-
-    fn in_doubt(&self) -> Outcome {
-        let is_level_1 = self.interface < FormatLevel::V2;
-        Outcome::Unknown(if is_level_1 { Doubt::BadGateway } else { Doubt::FailedDependency })
-    }
-
-    /// The outcome to assume for earlier attempts, which may have gone through other anchors.
-    fn earlier_attempts(&self) -> Outcome {
-        if self.number > 1 { self.in_doubt() } else { Outcome::NotSent }
-    }
-
-    fn refuse<T>(&self, notice: &Notice, for_head: bool) -> Option<T> {
-        log_refusal(self.port, self.rule, &notice.message);
-        self.explain(notice, self.earlier_attempts(), for_head)
-    }
-
-    fn count_failure(&self, outcome: Outcome) {
-        let label = if outcome == Outcome::NotSent { "not-sent" } else { "unknown" };
-        FAILED_EFFECTS.with_label_values(&[&*self.port.app(), label]).inc();
-    }
-
-    fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
-        if self.follow_up.is_some() {
-            // A refusal means the same under every protocol.
-            return self
-                .handle_setback(Setback::Refusal, Protocol::default(), &notice.message)
-                .and(None);
-        }
-        // Nobody would read that it may try again later. So its host does that.
-        let is_kept = self.port.with(|stream| stream.close() == Some(Close::Sent));
-        if is_kept && notice.status == StatusCode::SERVICE_UNAVAILABLE {
-            return self.cut(Failure::Unreachable).and(None);
-        }
-        self.count_failure(outcome);
-        self.answer(&notice.to_guest(outcome, !for_head))
     }
 
     /// Ends the effect with an answer of the anchor's own.
