@@ -64,6 +64,7 @@ impl Clip for Carried {
     fn clip(&mut self) {
         self.serials.truncate(ANCHORS_MAX);
         self.late_names.truncate(CARRIED_MAX);
+        self.recent_names.take_if(|it| it.len() > crate::rewind::RECENT_NAMES_MAX);
         self.firings.last.truncate(FIRINGS_MAX);
         self.unfired.0.truncate(PENDING_MAX.div_ceil(64));
         self.parents_calls.truncate(CARRIED_MAX);

@@ -28,6 +28,8 @@ pub const CHOICES_MAX: usize = 8;
 pub const ANCHORS_MAX: usize = 4_096;
 /// The most alarms whose [`Firings`] are remembered.
 pub const FIRINGS_MAX: usize = 1_024;
+/// The most [`Carried::recent_names`].
+pub const RECENT_NAMES_MAX: usize = 4_096;
 /// The most items in each of its other lists.
 pub const CARRIED_MAX: usize = 64;
 
@@ -249,6 +251,10 @@ pub struct Carried {
     pub parents_calls: Vec<String>,
     /// The names of users' connections whose first attempts may still be on their way.
     pub late_names: Vec<[u8; 16]>,
+    /// The fingerprints of the names of resuming users' connections, within their window. With none, they were too
+    /// many, and any name may be among them.
+    #[serde(default)]
+    pub recent_names: Option<Vec<u32>>,
     /// For so long, a user's repeated request may be one that it has carried out.
     pub doubt_ms: u64,
     /// Its alarms that have fired, before the moment or since.

@@ -62,7 +62,10 @@ pub(crate) enum Record<'a> {
     /// A request that the guest closes stays an effect from now on, and calls to children follow the route.
     /// They may be repeated under any rule.
     KeepClosedRequests,
-    /// The guest has blocked to read this connection. If it now closes it, it gives its request up.
+    /// Every whole request that does not get through is logged from now on, and none that a write has taken is
+    /// dropped for want of room. New connections wait for that.
+    AccountForRequests,
+    /// The guest has looked for an answer on this connection, and found none. If it now closes it, it gives its request up.
     Awaited(SocketId),
     /// What a request of `driftwood cp` writes, encoded.
     Copy {
@@ -142,6 +145,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::KeepName(name) => Stored::KeepName { name },
                 Arrival::MoveAnswer(Key(stream)) => Stored::MoveAnswer { stream },
                 Arrival::CondenseNames => Stored::CondenseNames,
+                Arrival::RetireName => Stored::RetireName,
                 Arrival::Call => Stored::Call,
                 Arrival::Alarm(request) => Stored::AlarmCall(request),
                 Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
@@ -175,6 +179,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::OutgoingApart => Stored::OutgoingApart,
             Self::LeaveChildrensAnchor => Stored::LeaveChildrensAnchor,
             Self::KeepClosedRequests => Stored::KeepClosedRequests,
+            Self::AccountForRequests => Stored::AccountForRequests,
             Self::Awaited(socket) => Stored::Awaited { socket: socket.store() },
             Self::Copy { id, changes } => Stored::Copy { id, changes },
             Self::Egress(rules) => Stored::Rules(rules),
@@ -232,6 +237,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::KeepName { name } => Arrival::KeepName(name),
             Stored::MoveAnswer { stream } => Arrival::MoveAnswer(Key(stream)),
             Stored::CondenseNames => Arrival::CondenseNames,
+            Stored::RetireName => Arrival::RetireName,
             Stored::Call => Arrival::Call,
             Stored::AlarmCall(request) => Arrival::Alarm(request),
             Stored::OwnAnswer { socket, bytes } => {
@@ -248,6 +254,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::OutgoingApart => return Ok(Self::OutgoingApart),
             Stored::LeaveChildrensAnchor => return Ok(Self::LeaveChildrensAnchor),
             Stored::KeepClosedRequests => return Ok(Self::KeepClosedRequests),
+            Stored::AccountForRequests => return Ok(Self::AccountForRequests),
             Stored::Awaited { socket } => return Convert::load(socket).map(Self::Awaited),
             Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
             Stored::LastAttempts(rules) => return Ok(Self::LastAttempts(rules)),

@@ -261,6 +261,8 @@ pub enum Event {
     Parting(Outcome),
     /// Only these anchors still lack its output, and have for some time.
     HeldUpBy(Vec<Boot>),
+    /// The same while closed requests wait, for which the others are still needed.
+    Settling(Vec<Boot>),
     /// All that live have it.
     Parted,
     /// The answer to `ReadConsole`.

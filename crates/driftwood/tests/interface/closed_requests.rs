@@ -98,3 +98,26 @@ fn closed_requests_that_still_wait_outlive_an_exit_a_trap_and_a_stop() -> Result
     }
     Ok(())
 }
+
+#[test]
+fn the_users_of_a_failed_program_do_not_wait_for_its_calls_to_a_child_that_takes_none() -> Result<()>
+{
+    let witness = Witness::start()?;
+    let cluster = cluster_for(&witness)?;
+    let parent = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&parent, "anchor-0")?;
+    assert_eq!(user.ask(&format!("send PUT {HELPERS}/kid"))?, "204 ");
+    let child = cluster.program("a.kid")?;
+    let crowd = Vec::from_iter((0..256).map(|_| User::connect(&child, "anchor-0")));
+    assert!(crowd.iter().all(Result::is_ok));
+    for number in 0..3 {
+        user.ask(&format!("notify {HELPERS}/kid/obey?do=note+{number}"))?;
+    }
+    user.send("trap")?;
+    assert_eq!(user.close_code()?, 1011);
+
+    drop(crowd);
+    await_state(&cluster, "a", "failed")?;
+    let mut child = User::connect(&child, "anchor-1")?;
+    wait::until("the child to have every call", || Ok(child.ask("note")?.len() >= 3))
+}

@@ -4,6 +4,7 @@ mod ageing;
 mod calls;
 mod chat;
 mod closed_port;
+mod closed_requests;
 mod coding_agent;
 mod dev;
 mod endings;

@@ -41,7 +41,9 @@ pub use self::fs::{FILES_MEMORY, Files};
 pub(crate) use self::grants::Grants;
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
-pub(crate) use self::net::{ALL_ABSENT_BYTES, STATE_PATH, final_head, last_of_keys};
+pub(crate) use self::net::{
+    ALL_ABSENT_BYTES, STATE_PATH, final_head, fingerprint_of, last_of_keys,
+};
 pub(crate) use self::net::{
     Arrival, Carried, InvalidArrival, Key, RestingStreams, SocketId, Streams,
 };
@@ -151,6 +153,7 @@ impl Host {
             Record::OutgoingApart => self.net.streams.set_outgoing_apart(),
             Record::LeaveChildrensAnchor => self.net.streams.set_childrens_anchor(None),
             Record::KeepClosedRequests => self.net.keep_closed_requests(),
+            Record::AccountForRequests => self.net.streams.account_for_requests(),
             Record::Awaited(socket) => self.net.handle_wait(socket),
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
             Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
@@ -168,6 +171,7 @@ impl Host {
             Record::Predecessor(bytes) => self.succeed(bytes)?,
             Record::Files { piece, more } => self.fs.import(piece, more)?,
         }
+        self.net.let_queued_through(self.clock.now());
         self.log_notes();
         Ok(())
     }
@@ -264,7 +268,7 @@ impl Host {
     /// Connects to `host:port` without waiting: a failure shows on a later read or write.
     pub fn connect(&mut self, address: &str) -> Result<SocketId, Error> {
         let rule = self.rule_at(address)?.ok_or_else(|| self.refuse(address))?;
-        self.net.connect(&rule)
+        self.net.connect(&rule, self.clock.now())
     }
 
     /// Whether the anchor adds TLS to a connection to `host:port`. The answer holds for one that is

@@ -84,6 +84,7 @@ impl Host {
         (self.alarms, self.firings, self.watched) = Default::default();
         self.turns.earlier_effects = self.all_effects();
         self.net.fork(&child.uid, is_paused);
+        self.net.let_queued_through(self.clock.now());
         self.turns.inherit();
     }
 

@@ -120,7 +120,7 @@ impl Host {
             || self.wait.interests.iter().any(|&interest| self.is_ready(interest))
     }
 
-    /// A connection that the blocked call is the first to wait for since its last request.
+    /// A connection on which the last attempt is the first to find no answer since its last request.
     pub fn newly_awaited(&self) -> Option<SocketId> {
         self.wait.interests.iter().find_map(|interest| match *interest {
             Interest::Read(socket) | Interest::More(socket, _) => {

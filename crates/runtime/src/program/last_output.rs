@@ -9,15 +9,17 @@ use super::Program;
 use crate::Input;
 
 impl Program {
-    /// How many requests it has closed that have yet to reach their peers. Those of a held program never will.
+    /// How many requests it has closed that have yet to reach their peers, and how many raw connections with
+    /// output have yet to get an anchor. Those of a held program never will.
     pub fn closed_requests(&self) -> usize {
         let streams = &self.recorder.lock().state.host.net.streams;
-        if streams.is_held() { 0 } else { streams.closed_requests() }
+        if streams.is_held() { 0 } else { streams.closed_requests() + streams.unrouted_writers() }
     }
 
     /// Whether any of those has yet to be given to an anchor.
     pub fn has_unsent_closed_requests(&self) -> bool {
-        self.recorder.lock().state.host.net.streams.has_unrouted_closed_requests()
+        let streams = &self.recorder.lock().state.host.net.streams;
+        streams.has_unrouted_closed_requests() || streams.unrouted_writers() > 0
     }
 
     /// Goes on with those, though the guest has been stopped or has trapped.

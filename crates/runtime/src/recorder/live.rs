@@ -63,6 +63,9 @@ impl Recorder {
         if !self.state.host.net.streams.keeps_closed_requests() {
             self.admit_own(Record::KeepClosedRequests);
         }
+        if !self.state.host.net.streams.accounts_for_requests() {
+            self.admit_own(Record::AccountForRequests);
+        }
         self.state.host.net.streams.handle_going_live();
         if let Some(rules) = self.state.host.new_egress() {
             if self.state.calls > 0 {
@@ -211,10 +214,10 @@ impl Recorder {
             };
             let admitted =
                 record.and_then(|record| record.map_or(Ok(()), |record| self.admit(record)));
-            if let (Some(claim), Input::Frame(id, _)) = (claim, &input)
-                && let Some(next) = self.state.host.net.streams.follow_claim(*id, claim)
-            {
-                self.admit_own(Record::Network(next));
+            if let (Some(claim), Input::Frame(id, _)) = (claim, &input) {
+                for next in self.state.host.net.streams.follow_claim(*id, claim) {
+                    self.admit_own(Record::Network(next));
+                }
             }
             if let (Ok(()), Input::Frame(id, Frame::End { .. })) = (&admitted, &input) {
                 self.state.host.net.streams.confirm_goodbye(*id);
@@ -345,6 +348,7 @@ impl Recorder {
             .into_iter()
             .chain(parked)
             .chain(absent)
+            .chain(host.net.queue_deadline())
             .chain(self.alarm_deadline())
             .min())
         .filter(|_| !self.is_paused)

@@ -87,7 +87,7 @@ impl Lookout {
                 last_turn: turns.next_number().0 - 1,
                 last_timers_turn: turns.last_of_timer,
                 effects: host.all_effects(),
-                ..host.net.streams.carry_over_rewind(host.spec(), seen.carried)
+                ..host.net.streams.carry_over_rewind(host.spec(), host.clock.now(), seen.carried)
             },
             ..seen
         }

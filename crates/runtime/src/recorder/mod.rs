@@ -240,6 +240,7 @@ impl Recorder {
         state.host.add_to_digest(import.id);
         state.host.finish_call();
         (state.calls, state.steps) = (state.calls + 1, steps);
+        self.note_awaited();
         self.apply_due();
         Attempt::Finished(result)
     }
@@ -263,14 +264,19 @@ impl Recorder {
         self.take_unsynced().then_some(Pause::AwaitingSync)
     }
 
-    fn block(&mut self) {
-        self.pause = Some(Pause::Blocked);
-        self.state.host.wait.block();
+    /// A guest that has other work looks for its answer without blocking, and waits for it all the same.
+    fn note_awaited(&mut self) {
         while self.is_live()
             && let Some(socket) = self.state.host.newly_awaited()
         {
-            self.admit_own(Record::Awaited(socket));
+            self.journal(Record::Awaited(socket)).expect("it fits any state");
         }
+    }
+
+    fn block(&mut self) {
+        self.pause = Some(Pause::Blocked);
+        self.state.host.wait.block();
+        self.note_awaited();
         if let Mode::Live(live) = &self.mode
             && self.state.host.wait.lacks_start()
         {

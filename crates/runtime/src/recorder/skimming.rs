@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::link::Serials;
-use driftwood_protocol::rewind::{CARRIED_MAX, CHOICES_MAX, Carried, Sighting};
+use driftwood_protocol::rewind::{CARRIED_MAX, CHOICES_MAX, Carried, RECENT_NAMES_MAX, Sighting};
 use driftwood_protocol::trace::Note;
 use driftwood_protocol::turn::Cause;
 
 use crate::chunk::records_in;
 use crate::format::{Convert, decode_whole, stored};
-use crate::host::{Arrival, Mark, Streams, decode_firings, decode_watched, last_of_keys};
+use crate::host::{
+    Arrival, Mark, Streams, decode_firings, decode_watched, fingerprint_of, last_of_keys,
+};
 use crate::record::Record;
 
 /// More streams than a program opens between two checkpoints. A serial that is skipped does no harm.
@@ -26,10 +28,15 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
         for record in records_in(chunk.as_ref()) {
             let carried = &mut seen.carried;
             match record {
-                Record::Network(
-                    Arrival::Connection { anchor, serial }
-                    | Arrival::Resumable { anchor, serial, .. },
-                ) => serials.entry(anchor).or_default().ingress = serial,
+                Record::Network(Arrival::Connection { anchor, serial }) => {
+                    serials.entry(anchor).or_default().ingress = serial;
+                }
+                Record::Network(Arrival::Resumable { anchor, serial, claim, .. }) => {
+                    serials.entry(anchor).or_default().ingress = serial;
+                    let name = claim.is_new.then(|| fingerprint_of(claim.name));
+                    carried.recent_names.iter_mut().for_each(|it| it.extend(name));
+                    carried.recent_names.take_if(|it| it.len() > RECENT_NAMES_MAX);
+                }
                 Record::Network(
                     Arrival::FromParent { anchor, serial, key, .. }
                     | Arrival::OvertakenCall { anchor, serial, key },
@@ -54,6 +61,7 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
                     let mut streams = Streams::default();
                     _ = streams.inherit_parents_calls(bytes);
                     (carried.parents_calls, carried.late_names) = streams.last_calls_and_names();
+                    carried.recent_names = streams.recent_names(0);
                 }
                 Record::Predecessor(bytes) => serials.extend(serials_of(bytes).unwrap_or_default()),
                 Record::Turn(mark) => handle_mark(seen, mark),
@@ -67,6 +75,10 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
     carried.serials = serials.into_iter().collect();
     carried.parents_calls = last_of_keys(std::mem::take(&mut carried.parents_calls), CARRIED_MAX);
     carried.late_names.drain(..carried.late_names.len().saturating_sub(CARRIED_MAX));
+    carried.recent_names.iter_mut().for_each(|names| {
+        names.sort_unstable();
+        names.dedup();
+    });
     seen.is_unfinished = true;
 }
 

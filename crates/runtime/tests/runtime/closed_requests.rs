@@ -1,6 +1,7 @@
 //! Requests that the guest closes before any answer.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{CHILD_IS_BEHIND, Ending, Failure, Opening};
@@ -215,31 +216,103 @@ fn a_parent_is_told_that_its_child_stays_full_and_can_remove_it() {
 }
 
 #[test]
+fn a_guest_that_looks_for_its_answer_without_blocking_gives_its_request_up_and_that_is_logged() {
+    play(|guest| {
+        let fd = send(guest, MODEL, "POST /pay HTTP/1.1\r\n\r\nPOST /next");
+        assert_eq!(guest.read(fd), Err(AGAIN));
+        guest.close(fd);
+        fail_over(guest);
+        assert!(under_way(guest).is_empty());
+        let log = log(guest);
+        assert!(log.contains("POST /next to http://model:80 was not sent"), "{log}");
+        assert!(log.contains("POST /pay") && log.ends_with("is not sent again"), "{log}");
+    });
+}
+
+/// Has the first request that is under way taken, and returns its key.
+fn deliver(guest: &mut ScriptedGuest) -> Option<String> {
+    let id = first_at(guest, ANCHOR)?;
+    answer(guest, id);
+    guest.run_until_idle();
+    let Some(Opening::Effect { key, .. }) = guest.peers.remove(&id)?.opening else { panic!() };
+    Some(key)
+}
+
+#[test]
 fn a_guest_that_is_far_ahead_of_its_child_blocks_and_loses_no_call() {
-    let guest = &mut parent(Disruption::Nothing);
-    let (mut written, mut keys) = (0, BTreeSet::new());
-    let mut deliver = |guest: &mut ScriptedGuest| {
-        let id = first_at(guest, ANCHOR)?;
-        answer(guest, id);
-        guest.run_until_idle();
-        let Some(Opening::Effect { key, .. }) = guest.peers.remove(&id)?.opening else { panic!() };
-        keys.insert(key).then_some(())
-    };
-    for _ in 0..4_000 {
+    let (guest, mut keys) = (&mut parent(Disruption::Nothing), BTreeSet::new());
+    for written in 0..4_000 {
         let fd = guest.connect(KIDS).unwrap();
         if written >= 1_024 {
             assert_eq!(guest.write(fd, "P"), Err(AGAIN));
-            deliver(guest).unwrap();
+            keys.extend(deliver(guest));
         }
         guest.write(fd, "POST /a/ HTTP/1.1\r\n\r\n").unwrap();
         guest.close(fd);
-        written += 1;
     }
     send(guest, MODEL, "POST /");
     assert_eq!(under_way(guest).len(), 2, "other targets are not held up");
     guest.peers.pop_last();
-    while deliver(guest).is_some() {}
+    keys.extend(std::iter::from_fn(|| deliver(guest)));
     assert_eq!((keys.len(), log(guest)), (4_000, String::new()));
+}
+
+#[test]
+fn a_connection_that_has_been_made_takes_its_request_and_only_a_new_one_waits_for_its_server() {
+    let guest = &mut parent(Disruption::Nothing);
+    let early = guest.connect(MODEL).unwrap();
+    (0..1_024).for_each(|_| notify(guest, MODEL, "POST /"));
+    guest.write(early, "POST /early HTTP/1.1\r\n\r\n").unwrap();
+    let late = guest.connect(MODEL).unwrap();
+    assert!(guest.checkpoint());
+    guest.crash(Duration::from_secs(60));
+    assert_eq!(guest.write(late, "P"), Err(AGAIN));
+    deliver(guest).unwrap();
+    assert_eq!(guest.write(late, "P"), Ok(1));
+    guest.replay_on(&guest.code).unwrap();
+}
+
+#[test]
+fn calls_to_a_full_child_hold_up_neither_another_child_nor_its_removal() {
+    let guest = &mut parent(Disruption::Nothing);
+    let write = |guest: &mut ScriptedGuest, text: &str| {
+        let fd = guest.connect(KIDS).unwrap();
+        guest.world.advance(Duration::from_millis(251));
+        (fd, guest.write(fd, text))
+    };
+    let (fd, _) = write(guest, "");
+    (0..8_192).for_each(|_| _ = guest.write(fd, "POST /full/ HTTP/1.1\r\n\r\n").unwrap());
+    guest.close(fd);
+
+    assert_eq!(write(guest, "POST /full/more HTTP/1.1\r\n\r\n").1, Err(PIPE));
+    assert!(log(guest).contains("POST /full/more"));
+    write(guest, "POST /well/ HTTP/1.1\r\n\r\n").1.unwrap();
+    write(guest, "DELETE /full HTTP/1.1\r\n\r\n").1.unwrap();
+    assert_eq!(under_way(guest), ["1 POST /full/ uid-1 #1", "1 POST /well/ uid-8193 #1"]);
+    guest.replay_on(&guest.code).unwrap();
+}
+
+#[test]
+fn every_pipelined_request_that_a_write_has_taken_is_kept_and_the_write_beyond_the_limit_fails() {
+    let guest = &mut parent(Disruption::Nothing);
+    let fd = guest.connect(MODEL).unwrap();
+    let written = (0..9_000).take_while(|_| guest.write(fd, "PUT / HTTP/1.1\r\n\r\n").is_ok());
+    assert_eq!(written.count(), 8_193);
+    guest.close(fd);
+    assert_eq!(guest.program.closed_requests(), 8_193);
+    assert!(log(guest).ends_with("was not sent: too many requests wait"), "{}", log(guest));
+}
+
+#[test]
+fn a_program_that_ends_waits_for_an_anchor_for_what_it_has_written_to_a_raw_connection() {
+    let guest = &mut parent(Disruption::Nothing);
+    guest.program.deliver(Input::Route(None));
+    let fd = guest.connect("cache:6379").unwrap();
+    guest.write(fd, "last words").unwrap();
+    assert!(guest.program.closed_requests() == 1 && guest.program.has_unsent_closed_requests());
+    guest.program.deliver(Input::Route(Some(ANCHOR)));
+    guest.program.advance_closed_requests();
+    assert!(guest.program.closed_requests() == 0 && guest.program.may_owe_output_to(ANCHOR));
 }
 
 #[test]

@@ -348,3 +348,17 @@ fn no_file_is_copied_into_a_program_that_has_exited() {
     guest.run_until_idle();
     assert!(copy(&mut guest.program, 2).unwrap_err().contains("has exited"));
 }
+
+#[test]
+fn after_a_rewind_a_repeated_request_is_refused_only_if_the_program_has_had_it() {
+    let claim = |name, attempt| {
+        let (is_new, window_ms) = (true, 120_000);
+        let claim = Claim { name: [name; 16], attempt, is_new, window_ms, ..Claim::default() };
+        Opening::Resumable { claim, request: REQUEST.as_bytes().into() }
+    };
+    let guest = &mut ScriptedGuest::new();
+    assert!((1..200).all(|name| serves(guest, claim(name, 1))));
+    rewind(guest, 1);
+    assert!((1..200).all(|name| !serves(guest, claim(name, 2))));
+    assert!(serves(guest, claim(200, 2)) && !serves(guest, claim(200, 1)));
+}

@@ -22,20 +22,63 @@ pub enum Parting {
     Settling {
         left: usize,
         until: Option<Duration>,
+        users: Users,
     },
     /// It makes no more, and [`Self::poll`] has yet to see what it owes.
     Due,
     Delivering {
-        /// The anchors that may lack output, each with the link on which an attach has followed the last frame.
-        owed: BTreeMap<Boot, Option<LinkId>>,
+        owed: Owed,
         /// When users at the others have waited long enough for those. After that, they are told at once.
         dismiss_at: Option<Duration>,
     },
     Over,
 }
 
+/// Users do not wait long for closed requests, whose child may stay full.
+pub enum Users {
+    /// Until then, once that is known.
+    Waiting(Option<Duration>),
+    /// Each anchor lets them go as soon as it has their output.
+    Leaving(Owed),
+}
+
+/// The anchors that may lack output, each with the link on which an attach has followed the last frame.
+pub struct Owed(BTreeMap<Boot, Option<LinkId>>);
+
+impl Owed {
+    fn new(program: &Program) -> Self {
+        let anchors = program.anchors().filter(|it| program.may_owe_output_to(*it));
+        Self(anchors.map(|anchor| (anchor, None)).collect())
+    }
+
+    /// Returns whether any is found to have it all, or to be dead.
+    fn advance(
+        &mut self,
+        attachments: &mut Attachments,
+        is_uploading: impl Fn(Boot) -> bool,
+    ) -> bool {
+        let count = self.0.len();
+        self.0.retain(|&anchor, flushed| match attachments.link(anchor) {
+            None => !attachments.is_dead(anchor),
+            Some(_) if is_uploading(anchor) => true,
+            link if link == *flushed => false,
+            link => {
+                *flushed = link;
+                attachments.renew(anchor);
+                true
+            }
+        });
+        self.0.len() < count
+    }
+
+    fn anchors(&self) -> Vec<Boot> {
+        self.0.keys().copied().collect()
+    }
+}
+
 impl Parting {
-    pub const HURRIED: Self = Self::Settling { left: usize::MAX, until: None };
+    pub const HURRIED: Self =
+        Self::Settling { left: usize::MAX, until: None, users: Users::Waiting(None) };
 
     pub fn is_settling(&self) -> bool {
         matches!(self, Self::Settling { .. })
@@ -49,7 +92,7 @@ impl Parting {
         has_only_copy: bool,
         now: Duration,
     ) -> bool {
-        let Self::Settling { left, until } = self else { return false };
+        let Self::Settling { left, until, .. } = self else { return false };
         let has_progressed = closed_requests < std::mem::replace(left, closed_requests);
         let limit = until.filter(|_| !has_progressed).unwrap_or(now + AWAY_AFTER);
         *until = (!has_only_copy).then_some(limit);
@@ -74,6 +117,9 @@ impl Parting {
     pub fn deadline(&self) -> Option<Duration> {
         match self {
             Self::Serving(grace) => grace.deadline(),
+            Self::Settling { until, users: Users::Waiting(at), .. } => {
+                until.iter().chain(at).min().copied()
+            }
             Self::Settling { until, .. } => *until,
             Self::Delivering { dismiss_at, .. } => *dismiss_at,
             Self::Due | Self::Over => None,
@@ -104,30 +150,43 @@ impl Parting {
         attachments: &mut Attachments,
         now: Duration,
     ) -> Option<Event> {
-        if let Self::Due = self {
-            let owed = program.anchors().filter(|it| program.may_owe_output_to(*it));
-            let owed = owed.map(|anchor| (anchor, None)).collect();
-            *self = Self::Delivering { owed, dismiss_at: Some(now + LAG_MAX) };
+        match self {
+            Self::Settling { users, .. } => return users.poll(program, attachments, now),
+            Self::Due => {
+                *self =
+                    Self::Delivering { owed: Owed::new(program), dismiss_at: Some(now + LAG_MAX) };
+            }
+            _ => {}
         }
         let Self::Delivering { owed, dismiss_at } = self else { return None };
-        let count = owed.len();
-        owed.retain(|&anchor, flushed| match attachments.link(anchor) {
-            None => !attachments.is_dead(anchor),
-            Some(_) if program.is_uploading_to(anchor) => true,
-            link if link == *flushed => false,
-            link => {
-                *flushed = link;
-                attachments.renew(anchor);
-                true
-            }
-        });
-        if owed.is_empty() {
+        let has_shrunk = owed.advance(attachments, |it| program.is_uploading_to(it));
+        if owed.0.is_empty() {
             *self = Self::Over;
             return Some(Event::Parted);
         }
         let is_due = dismiss_at.take_if(|at| *at <= now).is_some();
-        let is_news = is_due || dismiss_at.is_none() && owed.len() < count;
-        is_news.then(|| Event::HeldUpBy(owed.keys().copied().collect()))
+        let is_news = is_due || dismiss_at.is_none() && has_shrunk;
+        is_news.then(|| Event::HeldUpBy(owed.anchors()))
+    }
+}
+
+impl Users {
+    fn poll(
+        &mut self,
+        program: &Program,
+        attachments: &mut Attachments,
+        now: Duration,
+    ) -> Option<Event> {
+        let is_due = match self {
+            Self::Waiting(until) => *until.get_or_insert(now + LAG_MAX) <= now,
+            Self::Leaving(_) => false,
+        };
+        if is_due {
+            *self = Self::Leaving(Owed::new(program));
+        }
+        let Self::Leaving(owed) = self else { return None };
+        let has_shrunk = owed.advance(attachments, |_| false);
+        (is_due || has_shrunk).then(|| Event::Settling(owed.anchors()))
     }
 }
 

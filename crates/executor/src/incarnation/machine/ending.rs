@@ -42,8 +42,11 @@ pub enum Stop {
 /// The guest runs no more, and its worker is sending what anchors lack.
 pub struct Parting {
     outcome: Outcome,
-    held_up_by: Vec<Boot>,
+    /// The anchors that may lack output, once users at the others have waited long enough, and what those are told.
+    held_up_by: Option<(Vec<Boot>, Farewell)>,
 }
+
+type Farewell = fn(Retirement) -> ToAnchor;
 
 impl Incarnation {
     /// The guest stops at once, and its worker first sends what anchors lack.
@@ -93,14 +96,14 @@ impl Incarnation {
             tracing::error!(why, "the program has failed");
         }
         if let State::Live(live) = &mut self.state {
-            live.parting = Some(Box::new(Parting { outcome, held_up_by: Vec::new() }));
+            live.parting = Some(Box::new(Parting { outcome, held_up_by: None }));
         }
     }
 
     /// Users at its other anchors are not to wait for these.
-    pub(super) fn handle_held_up(&mut self, anchors: Vec<Boot>) {
+    pub(super) fn handle_held_up(&mut self, anchors: Vec<Boot>, farewell: Farewell) {
         if let State::Live(Live { parting: Some(parting), .. }) = &mut self.state {
-            parting.held_up_by = anchors;
+            parting.held_up_by = Some((anchors, farewell));
             self.actions.push_back(Action::Sync(Awaiting::Dismissal));
         }
     }
@@ -109,8 +112,7 @@ impl Incarnation {
     /// since the program has not ended yet.
     pub(super) fn dismiss_latecomer(&mut self, anchor: Boot) {
         if let State::Live(Live { parting: Some(parting), .. }) = &self.state
-            && !parting.held_up_by.is_empty()
-            && !parting.held_up_by.contains(&anchor)
+            && parting.held_up_by.as_ref().is_some_and(|(anchors, _)| !anchors.contains(&anchor))
         {
             self.actions.push_back(Action::Sync(Awaiting::Dismissal));
         }
@@ -118,10 +120,11 @@ impl Incarnation {
 
     pub(super) fn dismiss_others(&mut self) {
         let State::Live(Live { parting: Some(parting), .. }) = &self.state else { return };
+        let Some((held_up_by, farewell)) = &parting.held_up_by else { return };
         for (anchor, link) in self.contacts.links(&self.anchors) {
-            if !parting.held_up_by.contains(&anchor) {
-                let retire = self.retirement();
-                self.actions.push_back(Action::Send(anchor, link, retire, Urgency::AtOnce));
+            if !held_up_by.contains(&anchor) {
+                let message = farewell(self.retirement());
+                self.actions.push_back(Action::Send(anchor, link, message, Urgency::AtOnce));
             }
         }
     }
@@ -192,9 +195,9 @@ impl Incarnation {
 
     /// Closes the program's connections. That must follow a new entry: a zombie's program can end
     /// without adding to its log, and an anchor that its successor has not reached would believe it.
-    fn retirement(&self) -> ToAnchor {
+    fn retirement(&self) -> Retirement {
         let control::Incarnation { program, epoch } = self.id;
-        ToAnchor::Retire(Retirement { program, epoch })
+        Retirement { program, epoch }
     }
 
     /// All its records lie before `at`.
@@ -218,7 +221,7 @@ impl Incarnation {
             // it. The leader then has the connections closed.
             End::Ended(outcome @ Outcome::Diverged(_)) => Status::Ended(at, outcome),
             End::Ended(outcome) => {
-                self.tell_anchors(&self.retirement());
+                self.tell_anchors(&ToAnchor::Retire(self.retirement()));
                 Status::Ended(at, outcome)
             }
         };

@@ -211,4 +211,8 @@ pub(crate) enum Record<'a> {
     CountEffects(u64),
     /// From level 5 on.
     TimerInTurn,
+    /// From level 5 on.
+    AccountForRequests,
+    /// From level 5 on.
+    RetireName,
 }

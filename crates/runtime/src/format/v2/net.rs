@@ -37,6 +37,12 @@ pub(crate) enum Socket {
     Dialling(u64),
     /// From level 4 on: a connection whose guest has not waited for an answer since its last request.
     Unawaited(HttpConnection),
+    /// From level 5 on: a new connection that waits for room among the closed requests.
+    Queued {
+        connection: HttpConnection,
+        awaits_dial: bool,
+        until: Option<u64>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +75,11 @@ pub(crate) enum OutgoingStreams {
     },
     /// From level 4 on, after the record `KeepClosedRequests`.
     Keeping {
+        route: Option<u64>,
+        closed: ClosedRequests,
+    },
+    /// From level 5 on, after the record `AccountForRequests`.
+    Accounting {
         route: Option<u64>,
         closed: ClosedRequests,
     },

@@ -5,6 +5,7 @@ mod gathering;
 mod http;
 mod keys;
 mod own_requests;
+mod queue;
 mod repeats;
 mod reply;
 mod request;
@@ -20,8 +21,10 @@ use driftwood_protocol::{Boot, EgressRule, FormatLevel, Offset, StreamId};
 pub(crate) use self::dialogue::final_head;
 use self::http::Connection;
 use self::keys::EffectKeys;
+use self::queue::Queued;
 pub(crate) use self::streams::{
-    ALL_ABSENT_BYTES, Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams, last_of_keys,
+    ALL_ABSENT_BYTES, Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams,
+    fingerprint_of, last_of_keys,
 };
 use super::{Error, Grants, MAX_WRITE_BYTES};
 use crate::format::{Convert, Malformed, convert, require, stored};
@@ -42,8 +45,9 @@ pub(crate) struct Net {
     pub streams: Streams,
     sockets: BTreeMap<SocketId, Socket>,
     to_own_host: BTreeSet<SocketId>,
-    /// The connections whose guest has not waited for an answer since it wrote its last request.
+    /// The connections whose guest has not looked for an answer since it wrote its last request.
     unawaited: BTreeSet<SocketId>,
+    queued: BTreeMap<SocketId, Queued>,
     last_socket: SocketId,
     keys: EffectKeys,
 }
@@ -55,9 +59,9 @@ enum Socket {
 
 impl Net {
     pub(super) fn new(uid: &str, interface: FormatLevel) -> Self {
-        let (streams, sockets, to_own_host, unawaited, last_socket) = Default::default();
+        let (streams, sockets, to_own_host, unawaited, queued, last_socket) = Default::default();
         let keys = EffectKeys::new(uid, interface);
-        Self { streams, sockets, to_own_host, unawaited, last_socket, keys }
+        Self { streams, sockets, to_own_host, unawaited, queued, last_socket, keys }
     }
 
     pub(super) fn set_interface(&mut self, interface: FormatLevel) {
@@ -91,18 +95,23 @@ impl Net {
         self.unawaited.contains(&socket)
     }
 
-    /// The guest has blocked to read it.
+    /// The guest has looked for its answer.
     pub(super) fn handle_wait(&mut self, socket: SocketId) {
         self.unawaited.remove(&socket);
     }
 
-    pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {
+    pub(super) fn connect(
+        &mut self,
+        rule: &EgressRule,
+        now: super::Instant,
+    ) -> Result<SocketId, Error> {
         let socket = self.insert(|streams| match rule.to.scheme.carries_effects() {
             true => Ok(Socket::Http(Box::new(Connection::new(rule.clone())))),
             false if streams.is_full() => Err(Error::TooManyOpen),
             false => Ok(Socket::Stream(streams.open(Opening::Raw(rule.clone()), None))),
         })?;
         self.to_own_host.extend(rule.to.is_own_host().then_some(socket));
+        self.queue_if_crowded(socket, now);
         Ok(socket)
     }
 
@@ -111,11 +120,15 @@ impl Net {
         if let Some(Socket::Stream(key)) = self.sockets.get(&socket) {
             self.streams.await_dial(*key);
         }
+        self.queued.entry(socket).and_modify(|it| it.awaits_dial = true);
     }
 
     pub fn dial_outcome(&self, socket: SocketId) -> Result<(), Error> {
         match self.sockets.get(&socket) {
             Some(Socket::Stream(key)) => self.streams.dial_outcome(*key),
+            _ if self.queued.get(&socket).is_some_and(|it| it.awaits_dial) => {
+                Err(Error::WouldBlock)
+            }
             Some(Socket::Http(_)) | None => Ok(()),
         }
     }
@@ -170,9 +183,7 @@ impl Net {
     pub fn room(&self, socket: SocketId) -> Result<usize, Error> {
         match self.sockets.get(&socket).ok_or(Error::Invalid)? {
             Socket::Stream(key) => self.streams.room(*key),
-            Socket::Http(it) if self.streams.has_too_many_closed(&it.rule().to) => {
-                Err(Error::WouldBlock)
-            }
+            Socket::Http(it) if self.blocks_writes(socket, it) => Err(Error::WouldBlock),
             // A partial request is never sent, so its buffer never drains, and blocking the writer
             // would deadlock.
             Socket::Http(_) => Ok(MAX_WRITE_BYTES),
@@ -191,10 +202,15 @@ impl Net {
             return Ok(());
         }
         let room = REQUEST_BUDGET_BYTES.saturating_sub(self.request_bytes());
+        let room_for_requests = self.room_for_requests();
         let Some(Socket::Http(connection)) = self.sockets.get_mut(&socket) else {
             return Err(Error::Invalid);
         };
+        self.queued.remove(&socket);
+        let before = connection.pipelined_requests();
         connection.write(bytes, room)?;
+        let taken =
+            connection.refuse_beyond(before.saturating_add(room_for_requests), &mut self.streams);
         if self.streams.keeps_closed_requests() && !connection.rule().to.is_own_host() {
             self.unawaited.insert(socket);
         }
@@ -210,7 +226,7 @@ impl Net {
         } else {
             connection.advance(&mut self.streams, &mut self.keys);
         }
-        Ok(())
+        taken
     }
 
     pub fn shut_read(&mut self, socket: SocketId) {
@@ -234,6 +250,7 @@ impl Net {
 
     pub fn close(&mut self, socket: SocketId) {
         self.to_own_host.remove(&socket);
+        self.queued.remove(&socket);
         let is_given_up = !self.unawaited.remove(&socket);
         match self.sockets.remove(&socket) {
             Some(Socket::Stream(key)) => self.streams.close(key),
@@ -469,8 +486,11 @@ convert!(struct SocketId(u64));
 
 impl Convert<stored::Net> for Net {
     fn store(&self) -> stored::Net {
-        let Self { streams, sockets, last_socket, keys, unawaited, to_own_host: _ } = self;
+        let Self { streams, sockets, last_socket, keys, unawaited, queued, to_own_host: _ } = self;
         let store = |id, socket: &Socket| match socket {
+            Socket::Http(it) if let Some(&Queued { awaits_dial, until }) = queued.get(id) => {
+                stored::Socket::Queued { connection: it.store(), awaits_dial, until }
+            }
             Socket::Http(it) if unawaited.contains(id) => stored::Socket::Unawaited(it.store()),
             Socket::Stream(key) if streams.get(*key).is_dialling => {
                 stored::Socket::Dialling(key.store())
@@ -493,7 +513,12 @@ impl Convert<stored::Net> for Net {
         let mut streams = Streams::load(streams)?;
         let unawaited = sockets.iter().filter(|(_, it)| matches!(it, stored::Socket::Unawaited(_)));
         let unawaited = unawaited.map(|(id, _)| SocketId(*id)).collect();
-        let mut load = |socket| match socket {
+        let mut queued = BTreeMap::new();
+        let mut load = |id, socket| match socket {
+            stored::Socket::Queued { connection, awaits_dial, until } => {
+                queued.insert(SocketId(id), Queued { awaits_dial, until });
+                Convert::load(connection).map(Socket::Http)
+            }
             stored::Socket::Stream(key) => Ok(Socket::Stream(Key(key))),
             stored::Socket::Http(connection) | stored::Socket::Unawaited(connection) => {
                 Convert::load(connection).map(Socket::Http)
@@ -503,11 +528,19 @@ impl Convert<stored::Net> for Net {
                 Ok(Socket::Stream(Key(key)))
             }
         };
-        let sockets = sockets.into_iter().map(|(id, socket)| Ok((SocketId(id), load(socket)?)));
+        let sockets = sockets.into_iter().map(|(id, socket)| Ok((SocketId(id), load(id, socket)?)));
         let sockets = sockets.collect::<Result<_, Malformed>>()?;
         let (last_socket, keys) = (SocketId(last_socket), Convert::load(keys)?);
-        Self { streams, sockets, to_own_host: BTreeSet::new(), unawaited, last_socket, keys }
-            .checked()
+        Self {
+            streams,
+            sockets,
+            to_own_host: BTreeSet::new(),
+            unawaited,
+            queued,
+            last_socket,
+            keys,
+        }
+        .checked()
     }
 }
 

@@ -4,7 +4,8 @@ use driftwood_http::{Notice, Outcome, StatusCode};
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Frame, Retry};
 
-use super::{Answer, Connection, Effect};
+use super::{Answer, Connection, Effect, REQUEST_OVERHEAD_BYTES};
+use crate::host::Error;
 use crate::host::net::keys::EffectKeys;
 use crate::host::net::repeats::{Abandoned, Fate, content_of};
 use crate::host::net::streams::Streams;
@@ -13,14 +14,13 @@ use crate::host::net::streams::Streams;
 const REFUSAL_BYTES_MAX: usize = 1024;
 
 impl Connection {
-    /// Cancels the answer. If the guest has waited for that, its request `is_given_up`, and those
-    /// behind it are dropped. Otherwise it takes them all for sent.
+    /// Cancels the answer, and does with the requests what the table of [closed requests](Streams::close_request) says.
     pub fn abandon(&mut self, is_given_up: bool, streams: &mut Streams, keys: &mut EffectKeys) {
         let is_unread = |stream| streams.get(stream).is_unread();
         let mut fate =
             if self.stream().is_some_and(is_unread) { Fate::Interrupted } else { Fate::Taken };
         let is_taken_for_sent = !is_given_up && !matches!(self.answer, Answer::Broken);
-        if is_taken_for_sent {
+        if is_taken_for_sent || streams.accounts_for_requests() {
             let unread = self.refusal.as_deref().or(self.readable(streams).ok());
             let unread = unread.map(|it| it[..it.len().min(REFUSAL_BYTES_MAX)].to_vec());
             streams.note_unread_answer(&self.rule.to, &unread.unwrap_or_default());
@@ -33,6 +33,7 @@ impl Connection {
                 if let Some(content) = content_of(&request.bytes, &self.rule) {
                     keys.note_given_up(key, content);
                 }
+                streams.note_unsent(&self.rule.to, &request.bytes, "it was given up while held");
                 streams.close(stream);
             }
             Answer::Awaited(effect) => {
@@ -57,13 +58,37 @@ impl Connection {
         }
         self.settle(fate, keys);
         for request in std::mem::take(&mut self.waiting) {
-            if is_taken_for_sent && !keys.repeats.is_refused(&request.bytes, &self.rule) {
+            let why = if !is_taken_for_sent {
+                "an answer before it was given up or broke off"
+            } else if keys.repeats.is_refused(&request.bytes, &self.rule) {
+                "an operator has refused it"
+            } else {
                 let effect = self.begin_effect(request, streams, keys);
                 self.close_effect(effect, false, streams, keys);
-            }
+                continue;
+            };
+            streams.note_unsent(&self.rule.to, &request.bytes, why);
         }
         self.drop_unsent();
         (self.gathered, self.refusal) = Default::default();
+    }
+
+    pub fn pipelined_requests(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Fails the write that has just been made, and all later ones, if more than `count` requests would then wait here.
+    pub fn refuse_beyond(&mut self, count: usize, streams: &mut Streams) -> Result<(), Error> {
+        let goes_at_once = self.waiting.len() > count
+            && matches!(self.answer, Answer::Idle)
+            && !streams.would_wait_for_closed(&self.rule.to, &self.waiting[0].bytes);
+        let count = count.max(usize::from(goes_at_once));
+        let Some(first) = self.waiting.get(count) else { return Ok(()) };
+        streams.note_unsent(&self.rule.to, &first.bytes, "too many requests wait");
+        let refused = self.waiting.drain(count..).map(|it| it.bytes.len() + REQUEST_OVERHEAD_BYTES);
+        self.waiting_bytes -= refused.sum::<usize>();
+        self.shut_write();
+        Err(Error::BrokenPipe)
     }
 
     fn close_effect(

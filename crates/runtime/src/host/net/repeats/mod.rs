@@ -10,7 +10,7 @@ mod guessed;
 mod named;
 
 use bytes::Bytes;
-use driftwood_http::{CALL_HEADER, Headers, Request};
+use driftwood_http::{CALL_HEADER, COUNT_HEADER, Headers, Request};
 use driftwood_protocol::{EgressRule, FormatLevel};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -18,8 +18,6 @@ use super::streams::Key;
 use crate::format::{convert, stored};
 use crate::host::Instant;
 
-/// In which these SDKs number their tries by themselves.
-const COUNT_HEADER: &str = "x-stainless-retry-count";
 /// Room for both numbers of a [`CALL_HEADER`].
 const CALL_BYTES_MAX: usize = 32;
 

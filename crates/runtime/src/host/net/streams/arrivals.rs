@@ -225,6 +225,7 @@ impl Streams {
             Arrival::Dialled(key) => self.touch_existing(key)?.is_dialling = false,
             Arrival::EarlyPong(key, pong) => self.insert_pong(key, pong)?,
             Arrival::KeepName(name) => self.resumables.keep(name),
+            Arrival::RetireName => self.resumables.retire_oldest_kept(),
             Arrival::ResendCancel(key) => self.resend_cancel(key)?,
             Arrival::Call => self.admit_call(),
             Arrival::Alarm(request) => self.admit_alarm(request)?,

@@ -3,13 +3,16 @@
 //! The stream stays open, and its anchor is told [`Frame::Closed`]. The first byte of an answer settles it,
 //! and an anchor makes up a receipt as soon as a server has the request, or a child has journaled it.
 //!
-//! | The request | If an attempt fails |
-//! |---|---|
-//! | to a child | is made again, since the child's host knows its key |
-//! | to a server, closed at once | is made again if its rule's `retry` allows, and is otherwise logged |
-//! | to a server, given up after a wait for its answer | is dropped |
+//! | After its last write, the guest | The request is to | [`Duty`] | If an attempt fails, it |
+//! |---|---|---|---|
+//! | closed, whatever it did before | a child | `UntilTaken` | is made again, since the child's host knows its key |
+//! | closed, and had not looked for an answer | a server | `ByRule` | is made again if its rule's `retry` allows, and is otherwise logged |
+//! | looked for an answer, found none, and closed | a server | `OneTry` | is logged |
 //!
-//! Until then, no later request to the same [`Recipient`] is given to an anchor. So none can be undone by it,
+//! To look is to read or to poll, whether or not that blocks. Requests that are pipelined behind one that was looked
+//! for are logged, and not sent.
+//!
+//! Until it is settled, no later request to the same [`Recipient`] is given to an anchor. So none can be undone by it,
 //! whichever anchors the two go through.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,10 +29,10 @@ use crate::format::{Malformed, convert, require, stored};
 use crate::host::Grants;
 use crate::host::net::stream::{Place, Stream};
 
-/// Once so many wait, or so many of their bytes, a write blocks if its target has any of them.
+/// Once so many wait, or so many of their bytes, a new connection is [queued](crate::host::net::queue) if its target has any of them.
 const BLOCK_AT_REQUESTS: usize = 1024;
 const BLOCK_AT_BYTES: usize = 32 << 20;
-/// Pipelined requests and `fetch` can get past that, since neither waits for room.
+/// Pipelined requests, `fetch` and calls to a full child can get past that, up to here.
 const REQUESTS_MAX: usize = 8 * BLOCK_AT_REQUESTS;
 
 /// The statuses of an anchor's own answers.
@@ -55,12 +58,20 @@ pub(super) struct ClosedRequests {
 
 struct ClosedRequest {
     request: Bytes,
-    /// Whether the guest had waited for the answer, as it does before a timeout.
+    /// Whether the guest had looked for the answer, as it does before a timeout.
     is_given_up: bool,
     /// Whether anything but the count of attempts forbids another.
     is_final: bool,
     /// The newest stream when it last went to an anchor. Those up to there have waited through all of that attempt.
     newest_behind: Key,
+}
+
+/// What the host owes a closed request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    UntilTaken,
+    ByRule,
+    OneTry,
 }
 
 /// Requests to one recipient can undo each other.
@@ -76,12 +87,21 @@ impl Recipient {
         let Opening::Effect { rule, follow_up: None, .. } = stream.opening.as_deref()? else {
             return None;
         };
-        let child = rule.to.app().map(|_| {
+        Some(Self::new(&rule.to, request))
+    }
+
+    fn new(to: &Target, request: &[u8]) -> Self {
+        let child = to.app().map(|_| {
             let head = Request::parse(request).ok().flatten();
             let path = head.and_then(|(head, _)| head.path_and_query().ok());
             path.unwrap_or_default().split(['/', '?']).nth(1).unwrap_or_default().to_owned()
         });
-        Some(Self { to: rule.to.clone(), child })
+        Self { to: to.clone(), child }
+    }
+
+    /// Whether a request with this first `line` removes it.
+    fn is_removed_by(&self, line: Option<String>) -> bool {
+        self.child.as_ref().is_some_and(|child| line == Some(format!("DELETE /{child}")))
     }
 }
 
@@ -121,6 +141,15 @@ impl Streams {
         self.outgoing.keeps_closed
     }
 
+    /// Whether [`Record::AccountForRequests`](crate::record::Record::AccountForRequests) has come.
+    pub fn accounts_for_requests(&self) -> bool {
+        self.outgoing.accounts_for_requests
+    }
+
+    pub(in crate::host) fn account_for_requests(&mut self) {
+        self.outgoing.accounts_for_requests = true;
+    }
+
     /// Those that still wait for their first anchor are kept too.
     pub(in crate::host::net) fn keep_closed_requests(&mut self) {
         self.outgoing.keep_closed();
@@ -148,13 +177,28 @@ impl Streams {
             ClosedRequest { request, is_given_up, is_final, newest_behind: key },
         );
         self.touch(key).notice = self.closed_notice(key);
-        if self.outgoing.closed.len() > REQUESTS_MAX && self.is_unrouted(key) {
+        let is_dropped = !self.accounts_for_requests() && self.outgoing.closed.len() > REQUESTS_MAX;
+        if is_dropped && self.is_unrouted(key) {
             return self.give_up(key, "was not sent: too many closed requests wait");
         }
         self.drop_if_abandoned(key);
     }
 
-    /// Whether a request to this target must not be written yet.
+    pub(in crate::host::net) fn room_for_closed(&self) -> usize {
+        match self.accounts_for_requests() {
+            true => REQUESTS_MAX.saturating_sub(self.outgoing.closed.len()),
+            false => usize::MAX,
+        }
+    }
+
+    /// Whether a new request would wait for closed ones. The removal of a child need not, if that is stuck.
+    pub(in crate::host::net) fn would_wait_for_closed(&self, to: &Target, request: &[u8]) -> bool {
+        let recipient = Recipient::new(to, request);
+        self.outgoing.closed.first_to(&recipient).is_some()
+            && !recipient.is_removed_by(request_line(request))
+    }
+
+    /// Whether a connection to this target must wait.
     pub(in crate::host::net) fn has_too_many_closed(&self, to: &Target) -> bool {
         let closed = &self.outgoing.closed;
         let first = Recipient { to: to.clone(), child: None };
@@ -162,10 +206,18 @@ impl Streams {
             && closed.by_recipient.range(first..).next().is_some_and(|(it, _)| it.to == *to)
     }
 
-    /// The guest has closed a connection to `to` at once, and left `answer` unread.
+    /// The guest has closed a connection to `to`, and left `answer` unread.
     pub(in crate::host::net) fn note_unread_answer(&mut self, to: &Target, answer: &[u8]) {
         let note = failure_in(answer).map(|(_, it)| format!("a closed request to {to} {it}"));
         self.outgoing.closed.notes.extend(note);
+    }
+
+    /// The guest has written a whole request that will never be an effect.
+    pub(in crate::host::net) fn note_unsent(&mut self, to: &Target, request: &[u8], why: &str) {
+        if self.accounts_for_requests() {
+            let note = format!("the request {:.200} to {to} {NOT_SENT}: {why}", printable(request));
+            self.outgoing.closed.notes.push(note);
+        }
     }
 
     pub(in crate::host) fn take_notes(&mut self) -> Vec<String> {
@@ -277,20 +329,25 @@ impl Streams {
     fn handle_failed_attempt(&mut self, key: Key, failure: Failure) {
         let (stream, closed) = (self.get(key), &self.outgoing.closed.all[&key]);
         let Some(Opening::Effect { rule, attempt, .. }) = stream.opening.as_deref() else { return };
-        let may_repeat =
-            !closed.is_final && (rule.to.app().is_some() || *attempt < rule.retry.attempts_max());
+        let duty = self.duty(key);
+        let may_repeat = match duty {
+            Duty::UntilTaken => !closed.is_final,
+            Duty::ByRule => !closed.is_final && *attempt < rule.retry.attempts_max(),
+            Duty::OneTry => false,
+        };
         let (next, anchor) = (attempt.saturating_add(1), stream.anchor());
-        match failure {
-            // Its anchor has stopped dialling.
-            Failure::PeerLost if self.is_expendable(key) => {
-                self.share_failure(key, false);
-                self.forget(key, Frame::Release);
+        match (duty, failure) {
+            (Duty::OneTry, _) => {
+                // Its anchor has stopped dialling.
+                if failure == Failure::PeerLost {
+                    self.share_failure(key, false);
+                }
+                self.give_up(key, &format!("{UNKNOWN}: it was given up, and is not sent again"));
             }
-            _ if self.is_expendable(key) => self.forget(key, Frame::Release),
             // The anchor had no room, and has sent nothing.
-            Failure::Unreachable => self.send_closed_again(key, *attempt, anchor),
-            Failure::AnchorLost if may_repeat => self.send_closed_again(key, next, anchor),
-            Failure::Unknown if may_repeat => self.send_closed_again(key, next, None),
+            (_, Failure::Unreachable) => self.send_closed_again(key, *attempt, anchor),
+            (_, Failure::AnchorLost) if may_repeat => self.send_closed_again(key, next, anchor),
+            (_, Failure::Unknown) if may_repeat => self.send_closed_again(key, next, None),
             _ => self.give_up(key, UNKNOWN),
         }
     }
@@ -318,13 +375,12 @@ impl Streams {
         self.forget(key, Frame::Release);
     }
 
-    /// A guest that has given a request up knows that it is in doubt.
+    /// A guest may give a request up only to be rid of it, with a timeout of a millisecond. So that is logged too.
     fn note_closed(&mut self, key: Key, outcome: &str) {
         if let Some(Opening::Effect { rule, key: effect, .. }) = self.get(key).opening.as_deref()
-            && !self.is_expendable(key)
+            && (self.accounts_for_requests() || !self.has_one_try(key))
         {
-            let line = request_line(&self.outgoing.closed.all[&key].request).unwrap_or_default();
-            let (line, to) = (line.escape_default().to_string(), &rule.to);
+            let (line, to) = (printable(&self.outgoing.closed.all[&key].request), &rule.to);
             let note =
                 format!("the closed request {line:.200} to {to}, effect {effect}, {outcome}");
             self.outgoing.closed.notes.push(note);
@@ -342,7 +398,7 @@ impl Streams {
     fn share_failure(&mut self, key: Key, has_had_all_dials: bool) {
         let newest = self.outgoing.closed.all[&key].newest_behind;
         for other in self.closed_behind(key) {
-            if self.is_expendable(other) || has_had_all_dials && other <= newest {
+            if self.has_one_try(other) || has_had_all_dials && other <= newest {
                 let is_first = self.was_never_placed(other);
                 let outcome = if is_first { NOT_SENT } else { UNKNOWN };
                 self.give_up(other, &format!("{outcome}: its server could not be reached"));
@@ -360,10 +416,9 @@ impl Streams {
     /// A parent can always remove a child that is stuck, and the calls before that go with the child.
     fn handle_child_behind(&mut self, key: Key) {
         let Some(recipient) = self.recipient(key) else { return };
-        let line = format!("DELETE /{}", recipient.child.as_deref().unwrap_or_default());
         let removal = self.unrouted().into_iter().find(|it| {
             *it > key
-                && self.get(*it).request_line().is_some_and(|it| it == line)
+                && recipient.is_removed_by(self.get(*it).request_line())
                 && self.recipient(*it).is_some_and(|it| it == recipient)
         });
         let Some(removal) = removal else { return self.outgoing.closed.behind.push(recipient) };
@@ -373,9 +428,16 @@ impl Streams {
         }
     }
 
-    /// Whether it is a request to a server that the guest has given up.
-    fn is_expendable(&self, key: Key) -> bool {
-        self.is_given_up(key) && !self.get(key).is_for_child()
+    fn duty(&self, key: Key) -> Duty {
+        match (self.get(key).is_for_child(), self.is_given_up(key)) {
+            (true, _) => Duty::UntilTaken,
+            (false, false) => Duty::ByRule,
+            (false, true) => Duty::OneTry,
+        }
+    }
+
+    fn has_one_try(&self, key: Key) -> bool {
+        self.duty(key) == Duty::OneTry
     }
 
     pub(super) fn is_given_up(&self, key: Key) -> bool {
@@ -385,7 +447,7 @@ impl Streams {
     /// What its anchor must be told on each link, if the stream is a closed request.
     pub(super) fn closed_notice(&self, key: Key) -> Option<Frame> {
         let is_closed = self.outgoing.closed.contains(key);
-        is_closed.then(|| Frame::Closed { is_given_up: self.is_expendable(key) })
+        is_closed.then(|| Frame::Closed { is_given_up: self.has_one_try(key) })
     }
 
     /// One that may have been sent is not sent again with other headers, or under another `retry`.
@@ -422,7 +484,7 @@ impl Streams {
     /// How many the host must stay for. One that has been given up has its try once an anchor has it.
     pub fn closed_requests(&self) -> usize {
         let all = self.outgoing.closed.all.keys();
-        all.filter(|key| self.is_unrouted(**key) || !self.is_expendable(**key)).count()
+        all.filter(|key| self.is_unrouted(**key) || !self.has_one_try(**key)).count()
     }
 
     pub fn has_unrouted_closed_requests(&self) -> bool {
@@ -441,8 +503,11 @@ impl Streams {
         first.filter_map(|key| {
             let (stream, closed) = (self.get(*key), &self.outgoing.closed.all[key]);
             let Place::At(id) = stream.place else { return None };
-            let is_movable =
-                if stream.is_for_child() { !closed.is_final } else { closed.is_given_up };
+            let is_movable = match self.duty(*key) {
+                Duty::UntilTaken => !closed.is_final,
+                Duty::ByRule => false,
+                Duty::OneTry => true,
+            };
             is_movable.then_some((id.anchor, *key))
         })
     }
@@ -459,6 +524,10 @@ impl Streams {
             self.note_closed(key, "may not have arrived before the program ended");
         }
     }
+}
+
+fn printable(request: &[u8]) -> String {
+    request_line(request).unwrap_or_default().escape_default().to_string()
 }
 
 /// The status, and what became of the request, if `answer` is Driftwood's word that it failed.

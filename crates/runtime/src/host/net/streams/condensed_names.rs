@@ -37,7 +37,26 @@ fn fingerprint(name: Name) -> Fingerprint {
     fingerprint
 }
 
+/// The same as a number.
+pub(crate) fn fingerprint_of(name: Name) -> u32 {
+    u32::from_le_bytes(fingerprint(name))
+}
+
 impl CondensedNames {
+    /// Nothing, if any name may be among them.
+    pub fn all(&self) -> Option<impl Iterator<Item = u32>> {
+        let all = self.batches.iter().flat_map(|it| &it.fingerprints);
+        self.unknown_until.is_none().then(|| all.copied().map(u32::from_le_bytes))
+    }
+
+    /// Takes any number. A batch is filled up with repeats.
+    pub fn add_fingerprints(&mut self, fingerprints: &[u32], until: Instant) {
+        for some in fingerprints.chunks(BATCH_NAMES) {
+            let filled = some.iter().cycle().take(BATCH_NAMES);
+            self.add_batch(filled.map(|it| it.to_le_bytes()).collect(), until);
+        }
+    }
+
     pub fn may_contain(&self, name: Name) -> bool {
         let wanted = fingerprint(name);
         self.unknown_until.is_some()
@@ -46,7 +65,10 @@ impl CondensedNames {
 
     /// Takes [`BATCH_NAMES`] of them.
     pub fn add(&mut self, names: impl Iterator<Item = Name>, until: Instant) {
-        let mut fingerprints = Vec::from_iter(names.map(fingerprint));
+        self.add_batch(names.map(fingerprint).collect(), until);
+    }
+
+    fn add_batch(&mut self, mut fingerprints: Vec<Fingerprint>, until: Instant) {
         fingerprints.sort_unstable();
         self.batches.push_back(Batch { until, fingerprints });
         if self.batches.len() > BATCHES_MAX

@@ -33,6 +33,7 @@ use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
 
+pub(crate) use self::condensed_names::fingerprint_of;
 pub(crate) use self::handover::Carried;
 use self::outgoing::Outgoing;
 use self::parents_calls::ParentsCalls;
@@ -97,6 +98,8 @@ pub(crate) enum Arrival<'a> {
     RefuseContent(u64),
     /// A resuming user has asked to begin this connection on several sockets, and any of those may be heard of late.
     KeepName([u8; 16]),
+    /// The oldest of those names makes room, and goes once no anchor would still take its first request for new.
+    RetireName,
     /// The oldest names of resuming users' finished connections are cut down to fingerprints.
     CondenseNames,
     /// The answer on this stream is asked for on another, and this one stays as its fallback.

@@ -19,6 +19,7 @@ pub(super) struct Outgoing {
     pub route: Option<Boot>,
     is_apart: bool,
     pub keeps_closed: bool,
+    pub accounts_for_requests: bool,
     pub closed: ClosedRequests,
     /// Where the last request to a child went, unless that anchor has since been left.
     childrens_anchor: Option<Boot>,
@@ -129,7 +130,10 @@ impl Convert<stored::OutgoingStreams> for Outgoing {
     fn store(&self) -> stored::OutgoingStreams {
         if self.keeps_closed {
             let (route, closed) = (self.route.store(), self.closed.store());
-            return stored::OutgoingStreams::Keeping { route, closed };
+            return match self.accounts_for_requests {
+                true => stored::OutgoingStreams::Accounting { route, closed },
+                false => stored::OutgoingStreams::Keeping { route, closed },
+            };
         }
         if let Some(Boot(anchor)) = self.closed_calls_anchor() {
             return stored::OutgoingStreams::WithClosedCalls { route: self.route.store(), anchor };
@@ -146,10 +150,12 @@ impl Convert<stored::OutgoingStreams> for Outgoing {
 
     fn load(stored: stored::OutgoingStreams) -> Result<Self, Malformed> {
         let has_closed_call = matches!(stored, stored::OutgoingStreams::WithClosedCalls { .. });
+        let accounts_for_requests = matches!(stored, stored::OutgoingStreams::Accounting { .. });
         let (is_apart, route, children) = match stored {
-            stored::OutgoingStreams::Keeping { route, closed } => {
+            stored::OutgoingStreams::Keeping { route, closed }
+            | stored::OutgoingStreams::Accounting { route, closed } => {
                 let (route, closed) = (route.map(Boot), Convert::load(closed)?);
-                let mut outgoing = Self { route, closed, ..Self::default() };
+                let mut outgoing = Self { route, closed, accounts_for_requests, ..Self::default() };
                 outgoing.keep_closed();
                 return Ok(outgoing);
             }

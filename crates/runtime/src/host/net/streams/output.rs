@@ -60,6 +60,12 @@ impl Streams {
         held.all(|stream| !stream.has_unacknowledged_output()) && self.closed_requests() == 0
     }
 
+    /// How many raw connections have output, and no anchor yet.
+    pub fn unrouted_writers(&self) -> usize {
+        let unrouted = self.all.values().filter(|it| matches!(it.place, Place::Unrouted { .. }));
+        unrouted.filter(|it| it.is_raw() && it.sender.kept_bytes() > 0).count()
+    }
+
     pub fn may_owe_output_to(&self, anchor: Boot) -> bool {
         self.placed_at(anchor).any(|(_, key)| self.get(key).has_unacknowledged_output())
     }

@@ -11,14 +11,15 @@
 //!   output   │ the answer's head │ the program's bytes from `output_from`
 //! ```
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use driftwood_protocol::rewind::Carried;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Claim, Ending, Failure, Receiver, ReceiverState, Sender};
 use driftwood_protocol::{Boot, Frame, Offset, StreamId};
 
-use super::condensed_names::{BATCH_NAMES, CondensedNames};
+use super::condensed_names::{BATCH_NAMES, CondensedNames, fingerprint_of};
 use super::pings::Pings;
 use super::{Arrival, Key, MAX_STREAMS, Streams};
 use crate::format::{Convert, Malformed, convert, require, stored};
@@ -34,6 +35,8 @@ const ENDED_MAX: usize = 16_384;
 /// So many of those may be [kept](Resumables::keep) for good, which their window says.
 const KEPT_MAX: usize = 4096;
 const FOR_GOOD_MS: u64 = u64::MAX;
+/// An anchor lets a first request wait this long for its program, however short the window.
+pub(super) const FIRST_REQUEST_WAIT_MS: u64 = 120_000;
 /// Absent users make way while there is less room than this for other streams.
 const SPARE_STREAMS: usize = 32;
 /// So much unconfirmed output makes a write block, while the user is slow or has only just gone silent. It
@@ -88,8 +91,11 @@ impl Resumables {
             && (self.ended.len() >= ENDED_MAX || self.condensed.may_contain(claim.name));
         (claim.is_new, claim.input_from, claim.output_from) == (true, 0, 0)
             && !may_be_forgotten
-            && self.find(claim.name).is_none()
-            && self.ended.iter().all(|it| it.name != claim.name)
+            && !self.knows(claim.name)
+    }
+
+    fn knows(&self, name: Name) -> bool {
+        self.find(name).is_some() || self.ended.iter().any(|it| it.name == name)
     }
 
     /// How many of the next `count` bytes the guest has been given before.
@@ -124,16 +130,40 @@ impl Resumables {
         self.limit_ended();
     }
 
+    pub fn retire_oldest_kept(&mut self) {
+        if let Some(it) = self.ended.pop_front_if(|it| it.window_ms == FOR_GOOD_MS) {
+            self.ended.push_back(EndedName {
+                window_ms: FIRST_REQUEST_WAIT_MS,
+                ended_at: None,
+                ..it
+            });
+        }
+    }
+
+    /// The fingerprints of all names that a repeated request may still have, unless there are more than `count`.
+    pub fn recent_names(&self, now: Instant, count: usize) -> Option<Vec<u32>> {
+        let ended = self.ended.range(self.kept_count()..);
+        let ended = ended.filter(|it| it.ended_at.is_none_or(|at| now < after(at, it.window_ms)));
+        let names = ended.map(|it| it.name).chain(self.open.values().map(|it| it.claim.name));
+        let all = BTreeSet::from_iter(names.map(fingerprint_of).chain(self.condensed.all()?));
+        (all.len() <= count).then(|| all.into_iter().collect())
+    }
+
     /// Up to `count` of the names that were kept last.
     pub fn last_kept(&self, count: usize) -> Vec<Name> {
         let kept = self.kept_count();
         self.ended.range(kept.saturating_sub(count)..kept).map(|it| it.name).collect()
     }
 
-    /// The guest has had connections that it knows nothing of, so no repeated request is new for a window.
-    pub fn doubt(&mut self, kept: &[Name], now: Instant, window_ms: u64) {
-        kept.iter().for_each(|name| self.keep(*name));
-        self.condensed.add_unknown(after(now, window_ms));
+    /// The guest has had connections in a past that it has left behind. Unless their names are carried, no
+    /// repeated request is new for a window.
+    pub fn remember_past(&mut self, carried: &Carried, now: Instant) {
+        carried.late_names.iter().for_each(|name| self.keep(*name));
+        let until = after(now, carried.doubt_ms);
+        match &carried.recent_names {
+            Some(names) => self.condensed.add_fingerprints(names, until),
+            None => self.condensed.add_unknown(until),
+        }
     }
 
     /// Makes room among the names, so that none is forgotten within its window.
@@ -212,15 +242,21 @@ impl Streams {
     ///
     /// If no connection is open, the refusal is a `Release`. That tells the anchor that credentials which
     /// have expired have nothing left to take up.
-    pub fn follow_claim(&mut self, id: StreamId, claim: Claim) -> Option<Arrival<'static>> {
+    pub fn follow_claim(&mut self, id: StreamId, claim: Claim) -> Vec<Arrival<'static>> {
         if !claim.is_new
             && self.resumables.open.is_empty()
             && let Some((_, refusal)) = self.final_frames.back_mut().filter(|(to, _)| *to == id)
         {
             *refusal = Frame::Release;
         }
-        let was_repeated = claim.is_new && claim.attempt > 1 && self.placed.contains_key(&id);
-        was_repeated.then_some(Arrival::KeepName(claim.name))
+        // The first attempt may come yet. It must not begin what a later one has begun, or has been refused.
+        let is_refused = !self.resumables.knows(claim.name) && !self.resumables.is_first(claim);
+        if !(claim.is_new && claim.attempt > 1 && (self.placed.contains_key(&id) || is_refused)) {
+            return Vec::new();
+        }
+        let is_full = self.resumables.kept_count() >= KEPT_MAX;
+        let retirement = is_full.then_some(Arrival::RetireName);
+        retirement.into_iter().chain([Arrival::KeepName(claim.name)]).collect()
     }
 
     pub fn has_names_to_condense(&self) -> bool {
@@ -452,186 +488,4 @@ convert!(struct Resumable as stored::ResumableUser {
 convert!(struct EndedName as stored::EndedName { name, window_ms, ended_at });
 
 #[cfg(test)]
-mod tests {
-    use super::super::Arrival;
-    use super::*;
-
-    /// A user connects, and is accepted if there is room.
-    fn connect(streams: &mut Streams, serial: u64, name: u64) -> Option<Key> {
-        let name = u128::from(name).to_le_bytes();
-        let claim = Claim { name, attempt: 2, is_new: true, window_ms: 1_000, ..Claim::default() };
-        streams
-            .apply(Arrival::Resumable { anchor: Boot(1), serial, claim, request: b"GET" })
-            .unwrap();
-        streams.accept()
-    }
-
-    fn lose_socket(streams: &mut Streams, key: Key) {
-        streams.apply(Arrival::Reset(key, Failure::AnchorLost)).unwrap();
-    }
-
-    #[test]
-    fn a_guest_never_waits_for_an_absent_user_and_gets_an_error_once_too_much_is_kept() {
-        let mut streams = Streams::default();
-        let (key, mut written) = (connect(&mut streams, 1, 1).unwrap(), 0);
-        lose_socket(&mut streams, key);
-        while let Ok(room) = streams.get(key).room() {
-            streams.write(key, &vec![0; room]);
-            written += room;
-        }
-        assert!((ABSENT_BUFFER_BYTES..ABSENT_BUFFER_BYTES * 9 / 8).contains(&written));
-        assert!(streams.get(key).ending().is_some() && streams.get(key).sender.kept_bytes() == 0);
-    }
-
-    #[test]
-    fn answers_that_wait_for_absent_users_keep_nobody_out() {
-        let mut streams = Streams::default();
-        for user in 1..4 * MAX_STREAMS as u64 {
-            let key = connect(&mut streams, user, user).unwrap();
-            lose_socket(&mut streams, key);
-            streams.close(key);
-        }
-        assert!(streams.absent().count() > MAX_STREAMS / 2);
-    }
-
-    #[test]
-    fn a_programs_own_streams_do_not_make_a_burst_of_users_wait() {
-        let mut streams = Streams::default();
-        streams.set_outgoing_apart();
-        let rule = driftwood_protocol::EgressRule::new("tcp://cache:1".parse().unwrap());
-        let opening = driftwood_protocol::stream::Opening::Raw(rule);
-        (0..130).for_each(|_| _ = streams.open(opening.clone(), None));
-        assert!(!streams.is_half_full_for_users());
-        (1..130).for_each(|user| _ = connect(&mut streams, user, user));
-        assert!(streams.is_half_full_for_users());
-    }
-
-    #[test]
-    fn a_user_who_has_just_left_outlasts_answers_that_nobody_has_fetched() {
-        for is_level_3 in [true, false] {
-            let mut streams = Streams::default();
-            if is_level_3 {
-                streams.set_outgoing_apart();
-            }
-            let live = connect(&mut streams, 1, 1).unwrap();
-            for user in 2..400 {
-                if user == 390 {
-                    lose_socket(&mut streams, live);
-                }
-                let key = connect(&mut streams, user, user).unwrap();
-                lose_socket(&mut streams, key);
-                streams.close(key);
-                streams.expire_resumables(user);
-            }
-            assert_eq!(streams.get(live).may_resume(), is_level_3);
-        }
-    }
-
-    #[test]
-    fn no_request_is_delivered_twice_in_its_window_however_many_follow_and_names_then_go() {
-        let (mut streams, many) = (Streams::default(), ENDED_MAX as u64 + 10);
-        for user in 1..many {
-            let key = connect(&mut streams, 2 * user, user);
-            key.into_iter().for_each(|key| streams.forget(key, Frame::Release));
-            assert_eq!(connect(&mut streams, 2 * user + 1, 1), None);
-        }
-        [0, 1_000_000_000].into_iter().for_each(|now| streams.expire_resumables(now));
-        assert_eq!(streams.resumables.ended.len(), ENDED_MIN);
-        assert!(connect(&mut streams, 2 * many, many).is_some());
-    }
-
-    #[test]
-    fn a_repeated_request_that_never_arrived_is_taken_however_many_names_are_kept() {
-        let (mut streams, many) = (Streams::default(), ENDED_MAX as u64 + 3000);
-        for user in 1..many {
-            if streams.has_names_to_condense() {
-                streams.apply(Arrival::CondenseNames).unwrap();
-            }
-            let key = connect(&mut streams, user, user).expect("a sound request was refused");
-            streams.forget(key, Frame::Release);
-            streams.expire_resumables(0);
-        }
-        let mut successor = Streams::default();
-        successor.apply(Arrival::ParentsCalls(&streams.carry_parents_calls())).unwrap();
-        for mut streams in [Streams::load(streams.store()).unwrap(), successor] {
-            assert!(
-                (1..many).step_by(7).all(|user| connect(&mut streams, many + user, user).is_none())
-            );
-            assert!(connect(&mut streams, 2 * many, many).is_some());
-            streams.expire_resumables(1_000_000_000);
-            assert_eq!(streams.resumables.store_names().len(), ENDED_MIN);
-        }
-    }
-
-    #[test]
-    fn a_name_that_was_forgotten_before_any_were_condensed_is_still_refused() {
-        let mut streams = Streams::default();
-        let ended = |_| EndedName { name: [9; 16], window_ms: 1_000, ended_at: Some(0) };
-        streams.resumables.ended = (0..ENDED_MAX).map(ended).collect();
-        streams.apply(Arrival::CondenseNames).unwrap();
-        assert_eq!(connect(&mut streams, 1, 1), None);
-    }
-
-    #[test]
-    fn a_user_who_confirms_nothing_blocks_the_guest_only_after_megabytes_and_can_still_lose_a_socket()
-     {
-        let mut streams = Streams::default();
-        let key = connect(&mut streams, 1, 1).unwrap();
-        while let Ok(room) = streams.room(key) {
-            streams.write(key, &vec![0; room]);
-        }
-        assert_eq!(streams.get(key).sender.kept_bytes(), 3 << 20);
-        lose_socket(&mut streams, key);
-        streams.write(key, &vec![0; streams.room(key).unwrap()]);
-        assert!(streams.has_absent_users());
-    }
-
-    #[test]
-    fn many_slow_or_absent_users_share_a_bound_and_cost_no_other_user_its_connection() {
-        let mut streams = Streams::default();
-        let modest = connect(&mut streams, 1, 1).unwrap();
-        let keys = Vec::from_iter((2..200).map(|user| connect(&mut streams, user, user).unwrap()));
-        for &key in &keys {
-            while let Ok(room) = streams.room(key) {
-                streams.write(key, &vec![0; room]);
-            }
-            assert!(streams.kept_bytes(key) > 0 && !streams.keeps_more_than(100 << 20));
-        }
-        lose_socket(&mut streams, modest);
-        streams.write(modest, &[0; 9_000]);
-        for &key in &keys {
-            lose_socket(&mut streams, key);
-            streams.write(key, &vec![0; 1 << 20]);
-            assert!(!streams.keeps_more_than(128 << 20));
-        }
-        assert_eq!(streams.kept_bytes(modest), 9_000);
-    }
-
-    #[test]
-    fn pings_are_answered_only_for_an_absent_user_between_its_frames_and_move_no_offset() {
-        const MESSAGE: &[u8] = b"\x81\x81\0\0\0\0a";
-        for (input, is_answered) in
-            [(MESSAGE, true), (&MESSAGE[..6], false), (&MESSAGE[..1], false)]
-        {
-            let (mut streams, anchor) = (Streams::default(), Boot(1));
-            let claim = Claim { attempt: 1, is_new: true, ..Claim::default() };
-            let request = b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n";
-            streams.apply(Arrival::Resumable { anchor, serial: 1, claim, request }).unwrap();
-            let key = streams.accept().unwrap();
-            streams.write(key, b"HTTP/1.1 101 OK\r\n\r\n\x89\x01x\x82\x02\x89\0");
-            streams.apply(Arrival::Data(key, input)).unwrap();
-            streams.touch(key).receiver.consume(request.len() + input.len());
-            assert_eq!(streams.get(key).receiver.unread(), b"");
-
-            lose_socket(&mut streams, key);
-            b"\x89\x02yz\x81\x01b".chunks(1).for_each(|byte| streams.write(key, byte));
-            let claim =
-                Claim { attempt: 2, is_new: false, input_from: input.len() as u64, ..claim };
-            streams.apply(Arrival::Resumable { anchor, serial: 2, claim, request: b"" }).unwrap();
-            assert!(!streams.has_absent_users());
-            streams.apply(Arrival::Data(key, b"!")).unwrap();
-            let pongs = if is_answered { &b"\x8a\x81\0\0\0\0x\x8a\x82\0\0\0\0yz"[..] } else { b"" };
-            assert_eq!(streams.get(key).receiver.unread(), [pongs, b"!"].concat());
-        }
-    }
-}
+mod tests;
