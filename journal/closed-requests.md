@@ -53,6 +53,8 @@ each sent 60 requests to a server while two anchors froze and died in turn. All 
 
 ## What is left
 
+[A later revision](what-a-closed-request-is-owed.md) changed how a request counts as given up, and ended the first three of these.
+
 - However a program ends, it [waits without limit for those that no anchor has](bugs/a-stop-gave-up-closed-requests-in-an-outage.md), and its users wait that long for their connections' end.
 - A blocked write does not know which child it is for. So 1,024 closed calls to a child that stays full block every request to that app, even the `DELETE` of that child, until it has room or an operator stops it.
 - `fetch` and pipelined requests cannot block. Beyond 8,192 waiting requests they are dropped, and logged.

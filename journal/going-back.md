@@ -37,7 +37,7 @@ Anchors needed no change, users who were only waiting are served, and the check 
 |---|---|
 | The last turn's number | No number is used twice. It passes through upgrades too. |
 | The parent's last 64 keys | The latest marks all earlier ones as in doubt. The others catch a first attempt, with an older tag, that a paused anchor delivers late. |
-| The last 64 names that were claimed twice | The same for resuming users. All names would be 256 KB, so for one window any other repeated claim is refused. |
+| The last 64 names that were claimed twice | The same for resuming users. All names would be 256 KB, so for one window any other repeated claim was refused, until [fingerprints of the recent names](bugs/a-rewind-refused-new-requests.md) were carried too. |
 | The alarms that have fired | By a hash of the id. The host [remembers them](bugs/a-rewind-lost-a-cancelled-alarm.md), so those in a stretch that is not replayed are known too. |
 
 ## What is left behind

@@ -16,6 +16,7 @@
 **Test.** `closed_requests_outlive_a_stop_in_a_long_outage_of_the_journal`.
 
 **Cost.** A parent that fails with closed calls to a child that stays full shows as `running`, and its users hear nothing, until the child has room or one of the two is stopped by force. `status` names the full child.
+Its users [no longer wait](a-full-child-held-up-its-parent.md).
 
 ## Two more leads that were no bugs
 
