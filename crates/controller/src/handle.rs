@@ -1,7 +1,7 @@
 //! Commands and questions for the controller in this process.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::timeouts::{ADMISSION_WAIT_MAX, TICK, VITALS_EVERY};
@@ -34,7 +34,8 @@ pub enum Leadership {
 pub struct Calls(pub(crate) mpsc::Sender<Call>);
 
 pub(crate) enum Call {
-    Command(Box<Command>, Respond<Answer>),
+    /// With what lives for as long as the caller waits.
+    Command(Box<Command>, Respond<Answer>, Weak<()>),
     Read(Respond),
     KeepPorts,
 }
@@ -115,7 +116,7 @@ impl Handle {
     }
 
     async fn try_command(&self, command: Command) -> Result<Answer, Refusal> {
-        let this = self.clone();
+        let (this, waits) = (self.clone(), Arc::new(()));
         let vouched = move |cluster: &Cluster, answer| match (this.vouch(cluster), answer) {
             // This shows nothing, and a token may revoke itself.
             (_, Ok(Answer::Done)) => Ok(Answer::Done),
@@ -125,6 +126,7 @@ impl Handle {
             Call::Command(
                 command.into(),
                 Box::new(move |it, answer| _ = reply.send(vouched(it, answer))),
+                Arc::downgrade(&waits),
             )
         })
         .await?

@@ -24,6 +24,7 @@ mod handle;
 mod inventory;
 mod leader_term;
 mod manifest;
+mod masking;
 mod metadata_writer;
 mod metrics;
 mod mirror;

@@ -18,6 +18,7 @@ use crate::audit::{Check, Findings, Object};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::credentials::{CredentialsVersion, EncryptedCredentials};
 use crate::errand::{Errand, ErrandDone};
+use crate::former_secrets::FormerSecrets;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Leftover, Standbys};
 use crate::inquiry::{Fate, Inquiry};
@@ -296,6 +297,8 @@ pub enum Order {
     CopyRecords(Box<Copying>),
     /// Answer with `PastRead`, and with this number.
     ReadPast(u64, Poll, Box<Past>),
+    /// Somebody still waits for the `Review`s and `DryRun`s with these numbers. Those that go unnamed are dropped.
+    StillWanted(Vec<u64>),
     /// Count on from this, and tell each new leader how far it has come.
     KeepTime(SleepTime),
     /// Its places in apps' quotas of turns. They stay in force when the leader changes. Answered by `TurnUse`.
@@ -751,6 +754,9 @@ pub struct Access {
     /// How often they have changed.
     #[serde(default)]
     pub secrets_version: u64,
+    /// Those that it has had, and those of the program that it is a fork of. No anchor is told. From level 5 on.
+    #[serde(default, skip_serializing_if = "FormerSecrets::is_empty")]
+    pub former: FormerSecrets,
 }
 
 impl Access {

@@ -23,7 +23,7 @@ use crate::{History, Spec};
 /// The most that an SDK may say of one program.
 pub const SURVEY_BYTES_MAX: usize = 128 << 10;
 
-/// An executor answers by then, if only that it has not finished.
+/// An executor answers so long after it has begun one, if only that it has not finished.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(100);
 
 /// What an executor is to try.

@@ -297,6 +297,7 @@ const _: () = {
         SILENT_LEASE_EXPIRES_AFTER,
         "a leader that has only lost a follower must keep the lease",
     );
+    fits(&[REPLAY_WANTED_EVERY; 4], REPLAY_UNWANTED_AFTER, "a busy leader must not cost a replay");
     fits(
         &[FOLLOWING_EVERY; 2],
         CONTROL_DIAL_TIMEOUT,
@@ -322,3 +323,8 @@ const _: () = {
 
 /// How long a journal or store node stays registered with metadata nodes that do not hear from it.
 pub const BOOKIE_SESSION: Duration = Duration::from_secs(10);
+
+/// How often the leader names the replays that somebody still waits for.
+pub const REPLAY_WANTED_EVERY: Duration = Duration::from_secs(1);
+/// An executor drops a replay that has been neither named nor polled for so long.
+pub const REPLAY_UNWANTED_AFTER: Duration = Duration::from_secs(5);

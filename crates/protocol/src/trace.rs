@@ -14,6 +14,10 @@ use crate::turn::{Cause, TurnNumber};
 pub const TURNS_MAX: usize = 20_000;
 /// The most calls that it has of one turn.
 pub const CALLS_MAX: usize = 1_000;
+/// A [`Listing`] takes in no further turn once it has about so many bytes.
+pub const LISTING_BYTES_MAX: usize = 8 << 20;
+/// How much of a call's method, URL and key a [`Note`] has.
+pub const NOTED_CHARS_MAX: usize = 512;
 /// The most that a [`Transcript`] holds of what has passed.
 pub const TRANSCRIPT_BYTES_MAX: usize = 16 << 20;
 
@@ -50,17 +54,26 @@ pub struct Selection {
     pub limit: usize,
     /// Whether it is the newest that count towards the limit, and not the oldest.
     pub prefers_newest: bool,
+    /// Whether it is calls that are left out past [`LISTING_BYTES_MAX`], and not turns.
+    pub wants_every_turn: bool,
 }
 
 impl Selection {
     /// This turn and the later ones.
     pub fn from_turn(TurnNumber(first): TurnNumber) -> Self {
-        Self { numbers: first..u64::MAX, since_ms: 0, limit: TURNS_MAX, prefers_newest: false }
+        let all = Self::newest(TURNS_MAX);
+        Self { numbers: first..u64::MAX, prefers_newest: false, wants_every_turn: true, ..all }
     }
 
     /// The last so many.
     pub fn newest(limit: usize) -> Self {
-        Self { numbers: 0..u64::MAX, since_ms: 0, limit, prefers_newest: true }
+        Self {
+            numbers: 0..u64::MAX,
+            since_ms: 0,
+            limit,
+            prefers_newest: true,
+            wants_every_turn: false,
+        }
     }
 }
 
@@ -156,8 +169,10 @@ pub struct Transcript {
     pub exchanges: Vec<Exchange>,
     /// Its stdout and stderr.
     pub logs: Vec<u8>,
-    /// Whether it had more than a transcript may hold.
-    pub is_clipped: bool,
+    /// Whether it has run out of room or of time, so that anything in it may lack its end.
+    pub is_cut: bool,
+    /// Whether some answer in it has more, which comes in a later turn or cannot be decoded.
+    pub goes_on: bool,
 }
 
 /// A request, an answer, a WebSocket's message, or what a raw connection carried in a row.
@@ -198,12 +213,31 @@ pub struct Exchange {
     pub response: Content,
 }
 
-/// An HTTP head, if there is one, and the bytes that follow without their framing.
+/// What a message says.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the type says it")]
 pub struct Content {
+    /// That of HTTP, if it has one.
     pub head: Vec<u8>,
+    /// The bytes that follow, without their framing and their compression.
     pub body: Vec<u8>,
+    /// Which ends of those are missing.
+    pub cut: Cut,
+    /// Whether they are left out, since their compression cannot be undone.
+    pub is_withheld: bool,
+}
+
+/// Where some bytes are known to have had more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// They are the rest of an answer that began in an earlier turn, and still have their framing.
+    pub at_start: bool,
+    /// The rest has not come, or is left out.
+    pub at_end: bool,
+}
+
+impl Cut {
+    /// Only the end is missing.
+    pub const END: Self = Self { at_start: false, at_end: true };
 }
 
 /// What an operator wants to know.
@@ -265,12 +299,14 @@ impl Reading {
         self.reader = Reader::Same(from);
         match reply {
             Polled::Working { .. } => return None,
-            Polled::Unknown => self.reader = Reader::Any,
-            Polled::Piece { piece, is_last } => {
+            Polled::Unknown | Polled::Refused => self.reader = Reader::Any,
+            Polled::Piece { piece, bytes_left } => {
                 self.answer.extend(piece.0);
                 self.poll.offset = self.answer.len();
                 let malformed = || Err(Unread::Unavailable("the answer is malformed".into()));
-                match is_last.then(|| Findings::decode(&self.answer).unwrap_or_else(malformed))? {
+                match (bytes_left == 0)
+                    .then(|| Findings::decode(&self.answer).unwrap_or_else(malformed))?
+                {
                     Err(Unread::Diverged(_)) if self.poll.reading & 1 == 0 => {
                         (self.reader, self.poll.reading) =
                             (Reader::Not(from), self.poll.reading | 1);
@@ -309,9 +345,11 @@ pub enum Polled {
     /// This much of the replay is done.
     Working { percent: u8 },
     /// The next bytes of the [encoded](Findings::encode) answer.
-    Piece { piece: Encoded, is_last: bool },
-    /// It has forgotten the reading, or has no room for it.
+    Piece { piece: Encoded, bytes_left: usize },
+    /// It has forgotten the reading.
     Unknown,
+    /// The app has as many readings under way there as it may.
+    Refused,
 }
 
 /// The answer to a [`Question`].
@@ -363,7 +401,7 @@ mod tests {
             let gaps = vec![Gap { first: TurnNumber(1), last: None, why }];
             Ok(Findings::Turns(Listing { gaps, ..Listing::default() }))
         };
-        let reply = |it: &_| Polled::Piece { piece: Encoded(Findings::encode(it)), is_last: true };
+        let reply = |it: &_| Polled::Piece { piece: Encoded(Findings::encode(it)), bytes_left: 0 };
         for answer in [Err, listed] {
             let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
             for serial in 0..5 {
@@ -380,7 +418,7 @@ mod tests {
     #[test]
     fn a_reading_that_diverges_is_tried_on_one_other_executor() {
         let diverged = Err(Unread::Diverged("a bit flipped".into()));
-        let reply = Polled::Piece { piece: Encoded(Findings::encode(&diverged)), is_last: true };
+        let reply = Polled::Piece { piece: Encoded(Findings::encode(&diverged)), bytes_left: 0 };
         let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
         assert_eq!(reading.handle_reply(Boot(1), reply.clone()), None);
         assert_eq!((reading.reader, reading.poll.offset), (Reader::Not(Boot(1)), 0));

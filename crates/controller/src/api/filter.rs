@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use axum::body::{Bytes, to_bytes};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use driftwood_protocol::control::{Assignment, Outcome, Vitals};
@@ -14,6 +15,7 @@ use driftwood_protocol::{History, Position};
 use driftwood_tls::Folder;
 use http::header::CONTENT_TYPE;
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 
 use crate::backup::{Catalog, Page};
 use crate::view::{
@@ -51,6 +53,30 @@ impl<T: Filter + Serialize> IntoResponse for Filtered<T> {
             true => (Extension(HasPassed), Json(self.0)).into_response(),
             false => grant.refuse("touch another app").into_response(),
         })
+    }
+}
+
+/// Makes an answer that takes long on another thread. `held` is dropped when that has been sent, or given up.
+pub async fn off_thread<T: Filter + Serialize>(
+    held: impl Send + 'static,
+    make: impl FnOnce() -> T + Send + 'static,
+) -> Response {
+    let grant = GRANT.get();
+    let make = move || (GRANT.sync_scope(grant, || Filtered(make()).into_response()), held);
+    let (response, held) = spawn_blocking(make).await.expect("making an answer has panicked");
+    let (head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.expect("it is in memory");
+    Response::from_parts(head, Bytes::from_owner(Holding { body, _held: held }).into())
+}
+
+struct Holding<T> {
+    body: Bytes,
+    _held: T,
+}
+
+impl<T> AsRef<[u8]> for Holding<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
     }
 }
 

@@ -37,7 +37,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use driftwood_net::SharedKey;
+use driftwood_net::{FairQueue, SharedKey};
 use driftwood_protocol::timeouts::RETRY_AFTER;
 use driftwood_tls::Connector;
 use http::{StatusCode, header};
@@ -76,6 +76,8 @@ struct Api {
     store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
     compile_queue: Arc<CompileQueue>,
+    /// For the answers of `trace`.
+    traces: FairQueue,
     uploads: Arc<restores::Uploads>,
     transport: Transport,
     access: Access,
@@ -98,6 +100,7 @@ pub fn router(
         store_health,
         compiler,
         compile_queue: Arc::new(CompileQueue::new()),
+        traces: FairQueue::new(turns::ANSWERS_BYTES_MAX),
         uploads: Arc::default(),
         transport: Transport::new(tls).with_node_key(node_key),
         access: access.clone(),

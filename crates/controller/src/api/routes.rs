@@ -35,7 +35,7 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
 #[derive(Clone, Copy, Deserialize)]
 pub struct Which {
     /// The program that the caller knew by that name.
-    id: Option<ProgramId>,
+    pub(super) id: Option<ProgramId>,
 }
 
 impl Which {

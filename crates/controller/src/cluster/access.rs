@@ -106,14 +106,14 @@ impl Cluster {
         }
         let mut access = self.accesses.wanted().get(&id).cloned().unwrap_or_default();
         change(&mut access)?;
-        let changed = self.accesses.change(id, access, &self.heirs(id))?;
+        let changed = self.accesses.change(id, access, &self.heirs(id), self.now_ms())?;
         self.save_accesses(changed);
         Ok(Goal::AccessInForce(id))
     }
 
     /// Called whenever the program gets a parent or loses it.
     pub(super) fn pass_secrets_down(&mut self, id: ProgramId) {
-        let changed = self.accesses.pass_down(&self.heirs(id));
+        let changed = self.accesses.pass_down(&self.heirs(id), self.now_ms());
         self.save_accesses(changed);
     }
 

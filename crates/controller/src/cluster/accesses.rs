@@ -10,6 +10,7 @@ use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Access, Binding, BoundSecret, Secret};
 use driftwood_protocol::permit::AccessVersion;
 
+use crate::masking::fingerprints;
 use crate::records::to_json;
 use crate::view::Refusal;
 use crate::view::RefusalKind::Invalid;
@@ -72,6 +73,7 @@ impl Accesses {
         id: ProgramId,
         access: Access,
         heirs: &[Heir],
+        now_ms: u64,
     ) -> Result<Vec<ProgramId>, Refusal> {
         let changes = self.with_inheritance([(id, access)].into(), heirs);
         let size = |access: &Access| to_json(&access.secrets).len();
@@ -84,12 +86,12 @@ impl Accesses {
                  bytes in all"
             )));
         }
-        Ok(self.apply(changes))
+        Ok(self.apply(self.with_former(changes, now_ms)))
     }
 
     /// Brings each of `heirs`, which come after their parents, into line with its parent.
-    pub fn pass_down(&mut self, heirs: &[Heir]) -> Vec<ProgramId> {
-        self.apply(self.with_inheritance(Changes::new(), heirs))
+    pub fn pass_down(&mut self, heirs: &[Heir], now_ms: u64) -> Vec<ProgramId> {
+        self.apply(self.with_former(self.with_inheritance(Changes::new(), heirs), now_ms))
     }
 
     /// Whether [`Self::pass_down`] would change nothing.
@@ -98,11 +100,18 @@ impl Accesses {
         changes.iter().all(|(id, new)| new == self.wanted.get(id).unwrap_or(&none))
     }
 
-    /// Gives a fork a blank secret for each of its parent's.
-    pub fn handle_fork(&mut self, parent: ProgramId, fork: ProgramId) -> Vec<ProgramId> {
-        let names = self.wanted.get(&parent).into_iter().flat_map(|it| it.secrets.keys());
-        let secrets = names.map(|name| (name.clone(), blank())).collect();
-        self.apply([(fork, Access { secrets, ..Access::default() })].into())
+    /// Gives a fork a blank secret for each of its parent's, whose values may be in its memory and in its past.
+    pub fn handle_fork(
+        &mut self,
+        parent: ProgramId,
+        fork: ProgramId,
+        now_ms: u64,
+    ) -> Vec<ProgramId> {
+        let Access { secrets, mut former, .. } =
+            self.wanted.get(&parent).cloned().unwrap_or_default();
+        former.add(secrets.values().flat_map(|it| fingerprints(&it.value.0)), now_ms);
+        let secrets = secrets.into_keys().map(|name| (name, blank())).collect();
+        self.apply([(fork, Access { secrets, former, ..Access::default() })].into())
     }
 
     /// The program's children are another's now. Anchors forget them when they see the new version.
@@ -147,6 +156,18 @@ impl Accesses {
                 }
             }
             changes.insert(heir.id, access);
+        }
+        changes
+    }
+
+    /// Keeps the fingerprints of the values that `changes` take away.
+    fn with_former(&self, mut changes: Changes, now_ms: u64) -> Changes {
+        for (id, new) in &mut changes {
+            for (name, old) in self.wanted.get(id).into_iter().flat_map(|it| &it.secrets) {
+                if new.secrets.get(name).is_none_or(|it| it.value != old.value) {
+                    new.former.add(fingerprints(&old.value.0), now_ms);
+                }
+            }
         }
         changes
     }

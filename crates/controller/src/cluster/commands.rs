@@ -278,13 +278,9 @@ impl Cluster {
             }
             Command::RetireKeys => self.retire_keys().map(|()| Goal::Saved(Key::DataKeys)),
             Command::SetSecret(name, value, binding) => {
-                let has_changed = self.secrets.set(name, value, binding, &self.apps)?;
-                Ok(self.save_secrets(has_changed))
+                self.change_secret(&name.clone(), |it, apps| it.set(name, value, binding, apps))
             }
-            Command::RemoveSecret(name) => {
-                let has_changed = self.secrets.remove(&name)?;
-                Ok(self.save_secrets(has_changed))
-            }
+            Command::RemoveSecret(name) => self.change_secret(&name, |it, _| it.remove(&name)),
             Command::SetProgramSecret(program, name, value, binding) => {
                 self.set_program_secret(&program, name, value, binding)
             }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use driftwood_protocol::Spec;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::dry_run::{DryRun, Findings};
+use driftwood_protocol::{Boot, Spec};
 
 use super::goals::Goal;
 use super::policies::recovery;
-use super::{Answer, Cluster, RequestId};
+use super::{Answer, Cluster, RequestId, SessionId};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Unavailable};
 
@@ -39,7 +39,12 @@ impl Cluster {
         let is_paused = program.record.hold.is_paused();
         let order = DryRun { spec, history, is_paused, successor, plan };
         self.order(executor, Order::DryRun(request.0, Box::new(order)));
-        Ok(Goal::Tried(executor))
+        Ok(Goal::Tried(executor, self.session_of(executor)))
+    }
+
+    /// An order, or its answer, may be lost with this.
+    pub(super) fn session_of(&self, executor: Boot) -> Option<SessionId> {
+        self.fleet.executor(executor)?.presence.session
     }
 
     pub(super) fn handle_tried(&mut self, request: u64, findings: Result<Box<Findings>, String>) {

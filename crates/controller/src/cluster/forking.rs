@@ -132,7 +132,7 @@ impl Cluster {
         let layers_of =
             self.fleet.program(child).and_then(|it| Some(it.record.history.parent()?.id));
         self.tell_holders(layers_of.unwrap_or(parent));
-        let changed = self.accesses.handle_fork(parent, child);
+        let changed = self.accesses.handle_fork(parent, child, self.now_ms());
         self.save_accesses(changed);
         self.fork_children(parent, child, replaces_parent);
     }

@@ -8,14 +8,14 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::share::share_of;
 use driftwood_protocol::ticket::Ticket;
-use driftwood_protocol::{Epoch, KeyId, ModuleHash, Offset, ProgramId};
+use driftwood_protocol::{Boot, Epoch, KeyId, ModuleHash, Offset, ProgramId};
 
 use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::last_output::stored_console;
-use super::pending_fork::PendingFork;
+use super::pending_fork::{PendingFork, Source};
 use super::policies::{evacuation, requests};
 use super::rewinding::Rewinder;
-use super::{Answer, Caller, Cluster, Output, RequestId};
+use super::{Answer, Caller, Cluster, Output, RequestId, SessionId};
 use crate::records::{Key, NameDigest};
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
 use crate::view::{Refusal, Rewind, Upgrade};
@@ -24,8 +24,8 @@ const WAITERS_MAX: usize = 1_024;
 /// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
 /// that has disconnected does not hold its slot for long.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
-/// A fork's review would begin again if its caller had to ask again.
-const REVIEW_TIMEOUT: Duration = Duration::from_secs(240);
+/// A replay would begin again, at the end of the queue, if its caller had to ask again. One that hangs up is noticed.
+const REPLAY_TIMEOUT: Duration = Duration::from_mins(30);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Waiter {
@@ -67,12 +67,24 @@ pub enum Goal {
     Copied(Incarnation),
     /// An executor has said how far its log is durable, or what it has read of a past.
     Located,
-    /// This executor has answered a dry run.
-    Tried(driftwood_protocol::Boot),
+    /// This executor has answered a dry run, on this connection.
+    Tried(Boot, Option<SessionId>),
     AllSaved(Vec<Key>),
 }
 
 impl Waiter {
+    /// The executor whose replay it waits for, and that one's number. A rewind keeps its own.
+    pub fn replay(&self, request: RequestId) -> Option<(Boot, u64)> {
+        match &self.goal {
+            Goal::Tried(executor, _) => Some((*executor, request.0)),
+            Goal::Fork(fork) => match fork.source() {
+                Source::Review(question) => question.map(|it| it.replay()),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     /// The program whose files it waits for, if it is a step of `cp`.
     pub fn copied_program(&self) -> Option<ProgramId> {
         if let Goal::Copied(asked) = self.goal { Some(asked.program) } else { None }
@@ -96,15 +108,19 @@ impl Goal {
     fn is_reading(&self) -> bool {
         matches!(
             self,
-            Self::Console(..) | Self::Streams(_) | Self::Copied(_) | Self::Located | Self::Tried(_)
+            Self::Console(..)
+                | Self::Streams(_)
+                | Self::Copied(_)
+                | Self::Located
+                | Self::Tried(..)
         )
     }
 
     fn timeout(&self) -> Duration {
         match self {
             Self::Console(..) | Self::Streams(_) | Self::Located => READ_TIMEOUT,
-            Self::Fork(fork) if fork.is_reviewed() => REVIEW_TIMEOUT,
-            Self::Tried(_) => driftwood_protocol::dry_run::ANSWER_WITHIN + READ_TIMEOUT,
+            Self::Fork(fork) if fork.is_reviewed() => REPLAY_TIMEOUT,
+            Self::Tried(..) => REPLAY_TIMEOUT,
             _ => COMMAND_TIMEOUT,
         }
     }
@@ -137,6 +153,17 @@ impl Cluster {
         let confirmation = (!goal.is_reading()).then(|| self.unsaved.confirm_leadership());
         self.waiters.insert(request, Waiter { goal, caller, since: self.now, confirmation });
         self.progressed = true;
+    }
+
+    /// Replays are called off. Any other command is carried through, or soon times out.
+    pub(super) fn handle_caller_left(&mut self, request: RequestId) {
+        let replays =
+            |it: &Waiter| it.replay(request).is_some() || matches!(it.goal, Goal::Rewound(..));
+        if self.waiters.get(&request).is_some_and(replays) {
+            self.waiters.remove(&request);
+            self.outputs
+                .push_back(Output::Reply(request, Err(Pending.because("its caller has left"))));
+        }
     }
 
     /// Passes on what an executor has read from one of its programs.
@@ -214,10 +241,12 @@ impl Cluster {
             Goal::QuotaInForce(app) => self.check_quota_in_force(app)?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
             Goal::AllSaved(keys) => keys.iter().try_for_each(|key| self.check_saved(key))?,
-            &Goal::Tried(executor) if !self.is_responsive(executor) => {
+            &Goal::Tried(executor, session)
+                if !self.is_responsive(executor) || self.session_of(executor) != session =>
+            {
                 return Ok(Answer::Tried(Err("its executor does not answer".into())));
             }
-            Goal::Located | Goal::Tried(_) => {
+            Goal::Located | Goal::Tried(..) => {
                 return Err(Pending.because("an executor has not answered"));
             }
             Goal::Confirmed => {}

@@ -53,6 +53,7 @@ mod keys;
 mod last_output;
 mod left_behind;
 mod long_sleep;
+mod masks;
 mod membership;
 mod names;
 mod overload;
@@ -67,6 +68,7 @@ mod problems;
 mod program;
 mod releases;
 mod repairs;
+mod replays;
 mod replicas;
 mod restatements;
 mod restoring;
@@ -130,6 +132,7 @@ use self::idle_modules::IdleModules;
 pub use self::jobs::{Finding, Job, Layers};
 use self::keys::Keys;
 pub use self::keys::{Census, Expected};
+pub use self::masks::Hidden;
 use self::membership::Membership;
 use self::pending_release::PendingRelease;
 use self::policies::Policies;
@@ -211,6 +214,8 @@ pub enum Input {
     /// The stores' nodes cannot be listed, so any port that goes unannounced may be one of theirs.
     KeepPorts,
     Command(RequestId, Command),
+    /// Nobody waits for the reply any more.
+    CallerLeft(RequestId),
     Committed,
     Sealed(Boot, Range<Position>),
     /// Why the log cannot be sealed so far. The attempts go on.
@@ -340,6 +345,7 @@ pub struct Cluster {
     families: families::Families,
     forks: forks::Forks,
     rewinds: rewinds::Rewinds,
+    replays_wanted_at: Duration,
     rolls: rollouts::Rolls,
     door: door::Door,
 
@@ -390,6 +396,7 @@ impl Cluster {
             controllers: Controllers::default(),
             families: families::Families::default(),
             forks: forks::Forks::default(),
+            replays_wanted_at: Duration::ZERO,
             rewinds: rewinds::Rewinds::default(),
             rolls: rollouts::Rolls::default(),
             door: door::Door::default(),
@@ -442,6 +449,7 @@ impl Cluster {
                 }
             }
             Input::Command(request, command) => self.handle_command(request, command),
+            Input::CallerLeft(request) => self.handle_caller_left(request),
             Input::Committed => self.handle_committed(),
             Input::Sealed(boot, kept) => self.handle_sealed(boot, kept),
             Input::NotSealed(boot, why) => {
@@ -495,6 +503,7 @@ impl Cluster {
         self.release_unused_ports();
         self.forget_silent_backups();
         self.rewinds.handle_tick(self.now);
+        self.tick_replays();
         self.run_policies();
         self.share_turns();
         self.withdraw_upgrades_in_an_outage();

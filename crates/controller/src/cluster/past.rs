@@ -150,20 +150,6 @@ impl Cluster {
     pub(super) fn handle_past_read(&mut self, reader: Boot, request: u64, polled: Polled) {
         self.handle_reading(RequestId(request), Answer::PastRead(reader, polled));
     }
-
-    /// The values of the secrets that anchors may have sent for this program.
-    pub(crate) fn secrets_sent_for(&self, name: &str) -> Vec<String> {
-        let Some(program) = self.fleet.named(name) else { return Vec::new() };
-        let shared = self.secrets.record().values.values();
-        let shared = shared.filter(|it| it.binding.apps.contains(&program.spec.app));
-        let own = self
-            .accesses
-            .wanted()
-            .get(&program.id())
-            .into_iter()
-            .flat_map(|it| it.secrets.values());
-        shared.chain(own).map(|it| it.value.0.clone()).collect()
-    }
 }
 
 /// A later start within `point`, which has the records.

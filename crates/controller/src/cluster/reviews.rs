@@ -35,6 +35,11 @@ pub struct Question {
 }
 
 impl Question {
+    /// Who has been asked, and under which number.
+    pub fn replay(&self) -> (Boot, u64) {
+        (self.executor, self.number)
+    }
+
     /// Whether an answer may still come, and would be about the program as it is.
     pub fn stands(&self, program: &Program, fleet: &Fleet) -> bool {
         let session = fleet.executor(self.executor).and_then(|it| it.presence.session);

@@ -98,6 +98,10 @@ impl Rewinds {
         None
     }
 
+    pub fn questions(&self) -> impl Iterator<Item = Question> {
+        self.pending.values().filter_map(|it| it.question)
+    }
+
     pub fn handle_tick(&mut self, now: Duration) {
         self.pending.retain(|_, it| now < it.polled_at + FORGET_AFTER);
     }

@@ -8,16 +8,22 @@ use std::collections::BTreeSet;
 
 use driftwood_protocol::Target;
 use driftwood_protocol::control::{Binding, BoundSecret, Secret};
+use driftwood_protocol::former_secrets::FormerSecrets;
 use driftwood_protocol::share::share_of;
 
 use super::apps::Apps;
 use crate::Manifest;
 use crate::manifest::check_name;
+use crate::masking::fingerprints;
 use crate::records::{Secrets, to_json};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
 
 const SECRETS_BYTES_MAX: usize = 256 << 10;
+/// For former ones, beside that. The app that has most gives way.
+const FORMER_BYTES_MAX: usize = 256 << 10;
+/// What one of those takes in the record at most, and so does an app's list beside its name.
+const FINGERPRINT_BYTES: usize = 56;
 
 /// Each change returns whether the record now differs, and changes nothing if it is refused.
 #[derive(Clone)]
@@ -62,6 +68,40 @@ impl ClusterSecrets {
             return Err(NotFound.because(format!("there is no secret `{name}`")));
         }
         self.replace(secrets)
+    }
+
+    /// The secret of this `name` was `old` until now.
+    pub fn retire(&mut self, name: &str, old: &BoundSecret, apps: &Apps, now_ms: u64) {
+        let Secrets { values, former, .. } = &mut self.0;
+        let (same, prints) =
+            (values.get(name).filter(|it| it.value == old.value), fingerprints(&old.value.0));
+        let has_lost_it = |app: &&String| same.is_none_or(|it| !it.binding.apps.contains(*app));
+        for app in old.binding.apps.iter().filter(has_lost_it) {
+            former.entry(app.clone()).or_default().add(prints.clone(), now_ms);
+        }
+        // An app is removed only after its programs.
+        former.retain(|app, it| !it.is_empty() && (app.is_empty() || apps.revisions(app).is_ok()));
+        let size = |(app, it): (&String, &FormerSecrets)| {
+            app.len() + FINGERPRINT_BYTES * (1 + it.kept.len())
+        };
+        while former.iter().map(size).sum::<usize>() > FORMER_BYTES_MAX {
+            match former
+                .values_mut()
+                .filter(|it| !it.kept.is_empty())
+                .max_by_key(|it| it.kept.len())
+            {
+                Some(longest) => longest.keep_newest(longest.kept.len() / 2),
+                None => {
+                    let until = former.values().filter_map(|it| it.forgotten_until_ms).max();
+                    let all = FormerSecrets { kept: Vec::new(), forgotten_until_ms: until };
+                    *former = [(String::new(), all)].into();
+                }
+            }
+        }
+    }
+
+    pub fn former_of(&self, app: &str) -> impl Iterator<Item = &FormerSecrets> {
+        self.0.former.get(app).into_iter().chain(self.0.former.get(""))
     }
 
     /// Whether a token for these apps, or for all if there are none, may set a secret without saying whose
@@ -139,7 +179,7 @@ impl ClusterSecrets {
         let mut changed = self.clone();
         change(&mut changed)?;
         let own = changed.bytes_of(team);
-        let share = share_of(SECRETS_BYTES_MAX, to_json(&changed.0).len() - own);
+        let share = share_of(SECRETS_BYTES_MAX, counted_bytes(&changed.0) - own);
         if own > share.max(self.bytes_of(team)) {
             return Err(Invalid
                 .because(format!("the secrets of this token's apps may take {share} bytes in all"))
@@ -158,18 +198,23 @@ impl ClusterSecrets {
         rest.values.retain(|name, _| is_others(name));
         rest.named_by.retain(|name, _| is_others(name));
         rest.changed_by.retain(|name, _| is_others(name));
-        to_json(&self.0).len() - to_json(&rest).len()
+        counted_bytes(&self.0) - counted_bytes(&rest)
     }
 
     fn replace(&mut self, secrets: Secrets) -> Result<bool, Refusal> {
         // A note may have taken the record over the limit, and it must still be able to shrink.
-        if to_json(&secrets).len() > SECRETS_BYTES_MAX.max(to_json(&self.0).len()) {
+        if counted_bytes(&secrets) > SECRETS_BYTES_MAX.max(counted_bytes(&self.0)) {
             return Err(Invalid.because(format!(
                 "secrets and the names of their apps may take {SECRETS_BYTES_MAX} bytes in all"
             )));
         }
         Ok(std::mem::replace(&mut self.0, secrets) != self.0)
     }
+}
+
+/// Former secrets do not count, or a full record could not have one changed.
+fn counted_bytes(secrets: &Secrets) -> usize {
+    to_json(&Secrets { former: Default::default(), ..secrets.clone() }).len()
 }
 
 pub fn check_secret(name: &str, value: &Secret) -> Result<(), Refusal> {

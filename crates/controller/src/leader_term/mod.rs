@@ -11,7 +11,7 @@ mod tasks;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use driftwood_checkpoint::Loss;
@@ -99,8 +99,8 @@ pub struct LeaderTerm {
     background: JoinSet<Done>,
     sessions: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
     lists: Lists,
-    /// Each caller, and the commit that will show that we led when it called.
-    replies: BTreeMap<RequestId, (u64, Respond<Answer>)>,
+    /// Each caller, the commit that will show that we led when it called, and whether it still waits.
+    replies: BTreeMap<RequestId, (u64, Respond<Answer>, Weak<()>)>,
     /// Answers that wait for such a commit. None waits for longer than it takes to notice an outage.
     unconfirmed: Vec<(u64, Respond)>,
     last_id: u64,
@@ -203,6 +203,7 @@ impl LeaderTerm {
                     may_accept = true;
                     ticked_at = self.note_tick(ticked_at);
                     self.lists.handle_tick();
+                    self.notice_who_has_left();
                     Ok(Done::Input(Input::Tick))
                 }
                 Some(()) = OptionFuture::from(verdict_due) => Ok(Done::Input(Input::VerdictDue)),
@@ -227,6 +228,12 @@ impl LeaderTerm {
             }
             self.handle_incoming(&mut received)?;
             self.finish(done.expect("a task of the controller panicked"))?;
+        }
+    }
+
+    fn notice_who_has_left(&mut self) {
+        for (request, _) in self.replies.iter().filter(|(_, it)| it.2.strong_count() == 0) {
+            self.cluster.handle(self.clock.now(), Input::CallerLeft(*request));
         }
     }
 
@@ -361,10 +368,10 @@ impl LeaderTerm {
                 self.unconfirmed.push((self.cluster.confirm_leadership(), read));
                 Done::Nothing
             }
-            Call::Command(command, reply) => {
+            Call::Command(command, reply, waits) => {
                 let commit = self.cluster.confirm_leadership();
                 let request = RequestId(self.next_id());
-                self.replies.insert(request, (commit, reply));
+                self.replies.insert(request, (commit, reply, waits));
                 Done::Input(Input::Command(request, *command))
             }
         }
@@ -390,7 +397,7 @@ impl LeaderTerm {
             Output::HeartbeatPath(session, path) => self.send(session, Down::Heartbeats(path)),
             Output::HangUp(session) => _ = self.sessions.remove(&session),
             Output::Reply(request, reply) => {
-                let Some((commit, to)) = self.replies.remove(&request) else { return Ok(()) };
+                let Some((commit, to, _)) = self.replies.remove(&request) else { return Ok(()) };
                 // Even "there is no such program" may be out of date.
                 let respond: Respond = Box::new(|it, confirmed| to(it, confirmed.and(reply)));
                 self.unconfirmed.push((commit, respond));

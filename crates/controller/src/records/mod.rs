@@ -44,6 +44,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
+use driftwood_protocol::former_secrets::FormerSecrets;
 use driftwood_protocol::naming::Tenure;
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{
@@ -213,6 +214,9 @@ pub struct Secrets {
     /// Whether that has all that such tokens have named. 0.4.0 did not note it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub knows_who_named: bool,
+    /// By app, the values that it may once have sent. Those under the empty name are every app's. From level 5 on.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former: BTreeMap<String, FormerSecrets>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

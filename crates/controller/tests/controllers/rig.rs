@@ -205,7 +205,7 @@ fn answer(order: Order) -> Vec<Report> {
                 _ => Err(trace::Unread::NotYet),
             };
             let piece = Encoded(trace::Findings::encode(&findings));
-            vec![Report::PastRead(request, trace::Polled::Piece { piece, is_last: true })]
+            vec![Report::PastRead(request, trace::Polled::Piece { piece, bytes_left: 0 })]
         }
         Order::Release(id) => vec![Report::Status(id, Status::Released(Position(0)))],
         Order::Stop(id) => {

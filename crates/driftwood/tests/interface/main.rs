@@ -29,6 +29,7 @@ mod rig;
 mod rollbacks;
 mod status;
 mod teams;
+mod traced_secrets;
 mod traces;
 mod turn_quotas;
 mod turns;

@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use driftwood_protocol::past::Point;
 use driftwood_protocol::trace::{
-    CALLS_MAX, Call, Entry, Gap, Listing, NOT_KEPT, Note, Selection, TURNS_MAX, Unread,
+    CALLS_MAX, Call, Entry, Gap, LISTING_BYTES_MAX, Listing, NOT_KEPT, Note, Selection, TURNS_MAX,
+    Unread,
 };
 use driftwood_protocol::turn::{Cause, TurnNumber};
 
 pub struct Lister {
     selection: Selection,
     turns: VecDeque<Entry>,
+    /// What their calls take.
+    bytes: usize,
     gaps: Vec<Gap>,
     has_more: bool,
     is_done: bool,
@@ -32,6 +35,7 @@ impl Lister {
         Self {
             selection: Selection { limit: selection.limit.min(TURNS_MAX), ..selection.clone() },
             turns: VecDeque::new(),
+            bytes: 0,
             gaps: Vec::new(),
             has_more: false,
             is_done: false,
@@ -108,6 +112,7 @@ impl Lister {
 
     fn handle_note(&mut self, point: &Point, chunk: u64, note: Note) {
         let current = |it: &&mut Entry| it.took_ms.is_none() || it.chunks.end > chunk;
+        let is_full = self.selection.wants_every_turn && self.bytes >= LISTING_BYTES_MAX;
         let turn = self.turns.back_mut().filter(|_| self.is_following).filter(current);
         match (note, turn) {
             (Note::Began { number, cause, at_ms }, _) => {
@@ -136,12 +141,14 @@ impl Lister {
                 turn.has_exact_start = ago.is_some();
             }
             (Note::Joined(count), Some(turn)) => turn.inputs = turn.inputs.saturating_add(count),
-            (Note::Called { .. }, Some(turn)) if turn.calls.len() >= CALLS_MAX => {
+            (Note::Called { .. }, Some(turn)) if is_full || turn.calls.len() >= CALLS_MAX => {
                 turn.unlisted_calls += 1;
             }
             (Note::Called { call, key, method, url, at_ms }, Some(turn)) => {
-                turn.calls.push(Call { call, key, method, url, at_ms, ..Call::default() });
                 self.calls.insert(call, turn.number);
+                let call = Call { call, key, method, url, at_ms, ..Call::default() };
+                self.bytes += bytes_of(&call);
+                turn.calls.push(call);
             }
             (Note::Answered { call, status }, _) => {
                 self.call(call).into_iter().for_each(|it| it.status = Some(status));
@@ -155,7 +162,7 @@ impl Lister {
     }
 
     fn handle_turn(&mut self, turn: Entry) {
-        let (Selection { numbers, since_ms, limit, prefers_newest }, number) =
+        let (Selection { numbers, since_ms, limit, prefers_newest, wants_every_turn }, number) =
             (self.selection.clone(), turn.number.0);
         let why = self.loss.take().map_or_else(not_kept, |it| it.0);
         self.is_following = false;
@@ -169,11 +176,20 @@ impl Lister {
         if !numbers.contains(&number) || turn.at_ms < since_ms {
             return;
         }
-        self.has_more |= self.turns.len() >= limit;
+        let is_full = |it: &Self| {
+            it.turns.len() >= limit || !wants_every_turn && it.bytes >= LISTING_BYTES_MAX
+        };
+        self.has_more |= is_full(self);
         self.is_done = self.has_more && (!prefers_newest || limit == 0);
         if !self.is_done {
-            let dropped = self.turns.pop_front_if(|_| self.has_more);
-            dropped.iter().flat_map(|it| &it.calls).for_each(|it| _ = self.calls.remove(&it.call));
+            while is_full(self)
+                && let Some(dropped) = self.turns.pop_front()
+            {
+                for call in &dropped.calls {
+                    self.calls.remove(&call.call);
+                    self.bytes -= bytes_of(call);
+                }
+            }
             self.turns.push_back(turn);
             self.is_following = true;
         }
@@ -205,6 +221,10 @@ impl Lister {
 
 fn not_kept() -> Unread {
     Unread::Lost(NOT_KEPT.into())
+}
+
+fn bytes_of(call: &Call) -> usize {
+    size_of::<Call>() + call.key.len() + call.method.len() + call.url.len()
 }
 
 #[cfg(test)]
@@ -263,6 +283,43 @@ mod tests {
         let mut lister = Lister::new(&Selection::newest(9), 1);
         feed(&mut lister, 37..37);
         assert_eq!(outline(&lister.finish()), (vec![], vec![(1, None)]));
+    }
+
+    #[test]
+    fn a_listing_is_bounded_in_bytes_and_says_what_it_leaves_out() {
+        let list = |selection| {
+            let (mut lister, text) = (Lister::new(&selection, 1), || "x".repeat(512));
+            for turn in 1..=30 {
+                let began =
+                    Note::Began { number: TurnNumber(turn), cause: Cause::Message, at_ms: 0 };
+                let call = |call| Note::Called {
+                    call,
+                    key: text(),
+                    method: text(),
+                    url: text(),
+                    at_ms: 0,
+                };
+                let notes = [began].into_iter().chain((turn * 1_000..).take(1_000).map(call));
+                lister.handle_notes(
+                    &Point::default(),
+                    turn - 1..turn,
+                    notes.map(|it| (turn - 1, it)),
+                );
+            }
+            let listing = lister.finish();
+            let bytes: usize = listing.turns.iter().flat_map(|it| &it.calls).map(bytes_of).sum();
+            assert!(bytes < LISTING_BYTES_MAX + (2 << 20), "{bytes}");
+            listing
+        };
+        for (prefers_newest, expected) in [(false, 1..7), (true, 25..31)] {
+            let listing = list(Selection { prefers_newest, ..Selection::newest(100) });
+            assert_eq!((outline(&listing), listing.has_more), ((expected.collect(), vec![]), true));
+        }
+        let all = list(Selection::from_turn(TurnNumber(1))).turns;
+        assert_eq!(
+            all.iter().map(|it| it.calls.len() as u64 + it.unlisted_calls).sum::<u64>(),
+            30_000
+        );
     }
 
     #[test]

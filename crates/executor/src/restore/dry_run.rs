@@ -12,7 +12,6 @@ use driftwood_protocol::plan::Plan;
 use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded};
 use driftwood_protocol::{Checkpoint, Position, Watermarks};
 use driftwood_worker::{Command, Event, Inheritance};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::trial::{Trial, in_time};
@@ -21,18 +20,6 @@ use crate::platform::Clock;
 use crate::scheduler::Work;
 
 const STEP_WITHIN: Duration = Duration::from_secs(60);
-
-/// Each has a whole program in memory.
-const AT_ONCE: usize = 4;
-
-/// Limits an executor's dry runs.
-pub struct DryRuns(Semaphore);
-
-impl Default for DryRuns {
-    fn default() -> Self {
-        Self(Semaphore::new(AT_ONCE))
-    }
-}
 
 /// What a copy has handed over.
 #[derive(Default)]
@@ -45,18 +32,18 @@ struct Given {
 
 impl Restorer {
     /// `durable` is how far this executor's log is. An error says why it is worth another try.
+    ///
+    /// What an order names may have been deleted since, if it `is_stale`.
     pub async fn dry_run(
         &self,
         mut order: DryRun,
         durable: Position,
         clock: Arc<Clock>,
+        is_stale: bool,
     ) -> Result<Box<Findings>, String> {
         order.history.close(Position(0)..durable, Watermarks::default());
         let mut steps = Steps::default();
-        let tried = async {
-            let _place = self.dry_runs.0.acquire().await;
-            self.try_copies(&order, clock, &mut steps).await
-        };
+        let tried = self.try_copies(&order, clock, is_stale, &mut steps);
         match timeout(ANSWER_WITHIN, tried).await.map_err(|_| "it took too long")? {
             Err(NotUpgraded::Interrupted(why)) => return Err(why),
             outcome => steps.obstacles.extend(outcome.err()),
@@ -72,11 +59,12 @@ impl Restorer {
         &self,
         DryRun { spec, history, is_paused, successor, plan }: &DryRun,
         clock: Arc<Clock>,
+        is_stale: bool,
         steps: &mut Steps,
     ) -> Result<(), NotUpgraded> {
         let plan = plan.clone().unwrap_or_default();
         let copy = self.rebuild_parent(spec, &history.latest).await;
-        let copy = copy.map_err(|failed| match failed.error.may_pass() {
+        let copy = copy.map_err(|failed| match is_stale || failed.error.may_pass() {
             true => NotUpgraded::Interrupted(failed.error.to_string()),
             false => NotUpgraded::Refused(format!("no copy of it can be made: {}", failed.error)),
         })?;

@@ -75,7 +75,6 @@ pub struct Restorer {
     pub background_tails: Tails,
     pub recent: Arc<Recent>,
     pub copying: past::CopyingLimits,
-    pub dry_runs: dry_run::DryRuns,
     /// This boot's own.
     pub log: Arc<Log>,
     pub scheduler: Scheduler,

@@ -64,20 +64,7 @@ async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_r
     rig.during(user.until_closed()).await;
     rig.release().await;
     rig.workers.fails_to_start.store(true, Ordering::Relaxed);
-    let (spec, history) = (rig.program.spec.clone(), rig.program.history.clone());
-    let review = Review {
-        spec,
-        old_code: None,
-        history,
-        past: Default::default(),
-        has_only_points: false,
-        before: None,
-        handed_over: None,
-        is_rollback: false,
-        has_failed: true,
-        has_diverged: false,
-        purpose: Purpose::Fork,
-    };
+    let review = review_for_fork(&rig);
     for is_interrupted in [true, false] {
         rig.order(Order::Review(1, Box::new(review.clone())));
         let report = rig.until(|it| matches!(it, Report::Reviewed(..))).await;
@@ -107,4 +94,49 @@ async fn an_upgrade_that_still_waits_when_its_leader_is_lost_is_called_off() {
         assert_eq!(why.contains("no controller could have saved it"), is_lost, "{why}");
         assert_eq!(rig.during(user.ask(b'z')).await, b'z');
     }
+}
+
+fn review_for_fork(rig: &Rig) -> Review {
+    let (spec, history) = (rig.program.spec.clone(), rig.program.history.clone());
+    Review {
+        spec,
+        old_code: None,
+        history,
+        past: Default::default(),
+        has_only_points: false,
+        before: None,
+        handed_over: None,
+        is_rollback: false,
+        has_failed: true,
+        has_diverged: false,
+        purpose: Purpose::Fork,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_apps_replays_hold_up_only_its_own_but_no_rollback_and_end_when_nobody_waits() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'a').await;
+    rig.release().await;
+    // These wait for the journal, and the quick ones have nothing to read.
+    rig.bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    let mut slow = review_for_fork(&rig);
+    slow.history.latest.spans.iter_mut().for_each(|it| it.to = it.to.map(|it| it.next()));
+    let quick = Review { history: Default::default(), ..slow.clone() };
+    let spec = driftwood_protocol::Spec { app: "another".into(), ..(*quick.spec).clone() };
+    let others = Review { spec: spec.into(), ..quick.clone() };
+    let rollback = Review { is_rollback: true, ..quick.clone() };
+    for (number, review) in (0..).zip(vec![slow; 20].into_iter().chain([quick, others, rollback])) {
+        rig.order(Order::Review(number, Box::new(review)));
+    }
+
+    let mut answers = Vec::new();
+    while answers.len() < 23 {
+        let report = rig.until(|it| matches!(it, Report::Reviewed(..))).await;
+        let Report::Reviewed(number, found) = report else { unreachable!() };
+        answers.push((number, matches!(found, Err(NotFound::Interrupted(_)))));
+    }
+    answers[..2].sort_unstable();
+    assert_eq!(answers[..2], [(21, false), (22, false)]);
+    assert!(answers[2..].iter().all(|it| it.1), "{answers:?}");
 }

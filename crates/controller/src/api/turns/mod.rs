@@ -1,6 +1,5 @@
 //! `GET /v1/programs/NAME/turns`, and `/turns/N`. An executor does the reading.
 
-mod masking;
 mod views;
 
 use std::time::{Duration, SystemTime};
@@ -8,28 +7,38 @@ use std::time::{Duration, SystemTime};
 use axum::Extension;
 use axum::extract::{Path, Query};
 use axum::response::{IntoResponse, Response};
+use driftwood_net::Claim;
 use driftwood_protocol::control::millis;
 use driftwood_protocol::trace::{
     Findings, Polled, Question, Reader, Reading, Selection, TURNS_MAX, Unread,
 };
 use driftwood_protocol::turn::TurnNumber;
-use driftwood_protocol::{Boot, duration};
+use driftwood_protocol::{Boot, ProgramId, duration};
 use http::StatusCode;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
 
-use self::masking::Mask;
 use super::Api;
-use super::filter::Filtered;
+use super::filter::{Filtered, off_thread};
 use super::routes::Which;
-use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending, Unavailable};
-use crate::view::{Refusal, Replaying, TurnList, TurnQuery};
+use crate::cluster::Hidden;
+use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Overloaded, Pending, Unavailable};
+use crate::view::{Refusal, Replaying, TurnQuery};
 use crate::{Answer, Command};
 
 const LIMIT_DEFAULT: usize = 1_000;
 /// A caller that has not asked for progress waits this long at most.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(200);
+/// An executor forgets an answer that nobody asks about.
+const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// What the leader may hold of answers that take more than one piece, from then until they have been sent.
+pub const ANSWERS_BYTES_MAX: usize = 512 << 20;
+/// JSON spends six bytes on a control character, a turn has its input and output twice, and masking needs copies.
+const HELD_PER_BYTE: usize = 16;
+/// An anchor that is cut off may go on sending a secret, and clocks differ.
+const SECRET_LINGERS_MS: u64 = 60_000;
 
 #[derive(Deserialize)]
 pub struct ReadingQuery {
@@ -43,11 +52,11 @@ pub async fn list(
     Path(name): Path<String>,
     Query(which): Query<Which>,
     Query(query): Query<TurnQuery>,
-) -> Result<Filtered<TurnList>, Refusal> {
+) -> Result<Response, Refusal> {
     let reading = Reading::new(Question::Turns(selection(&query)?), rand::random());
-    match fetch(reading, &api, &which, &name, false).await? {
-        Ok(Ok(Findings::Turns(listing))) => {
-            Ok(Filtered(views::list(listing, &mask(&api, &name).await?)))
+    match fetch(reading, &api, which, &name, false).await? {
+        Ok(Fetched { findings: Ok(Findings::Turns(listing)), hidden, claim }) => {
+            Ok(off_thread(claim, move || views::list(listing, &hidden.mask())).await)
         }
         _ => Err(malformed()),
     }
@@ -66,19 +75,32 @@ pub async fn read(
         (reading.reader, reading.poll.reading) = (Reader::Same(Boot(executor)), id);
     }
     let cannot = |why| format!("turn {number} of `{name}` cannot be read: {why}");
-    match fetch(reading, &api, &which, &name, query.progress).await? {
-        Err(replaying) => Ok((StatusCode::ACCEPTED, Filtered(replaying)).into_response()),
-        Ok(Ok(Findings::Turn(entry, transcript))) => {
-            Ok(Filtered(views::turn(entry, transcript, &mask(&api, &name).await?)).into_response())
+    let Fetched { findings, hidden, claim } =
+        match fetch(reading, &api, which, &name, query.progress).await? {
+            Ok(fetched) => fetched,
+            Err(replaying) => {
+                return Ok((StatusCode::ACCEPTED, Filtered(replaying)).into_response());
+            }
+        };
+    let unmasked_until_ms =
+        hidden.forgotten_until_ms.map(|it| it.saturating_add(SECRET_LINGERS_MS));
+    match findings {
+        Ok(Findings::Turn(entry, _)) if Some(entry.at_ms) <= unmasked_until_ms => Err(NotFound
+            .because(cannot(
+                "its secrets have been changed so often since that they can no longer be masked"
+                    .into(),
+            ))),
+        Ok(Findings::Turn(entry, transcript)) => {
+            Ok(off_thread(claim, move || views::turn(entry, transcript, &hidden.mask())).await)
         }
-        Ok(Ok(Findings::Turns(_))) => Err(malformed()),
-        Ok(Err(Unread::NotYet)) => Err(NotFound
+        Ok(Findings::Turns(_)) => Err(malformed()),
+        Err(Unread::NotYet) => Err(NotFound
             .because(format!("`{name}` has had no turn {number}"))
             .help(format!("see `driftwood trace {name}`"))),
-        Ok(Err(Unread::Lost(why))) => Err(NotFound
+        Err(Unread::Lost(why)) => Err(NotFound
             .because(cannot(why))
             .help("`[history]` in its manifest says how much is kept")),
-        Ok(Err(Unread::Unavailable(why) | Unread::Diverged(why))) => {
+        Err(Unread::Unavailable(why) | Unread::Diverged(why)) => {
             Err(Conflict.because(cannot(why)).help("see `driftwood status`"))
         }
     }
@@ -99,26 +121,32 @@ fn selection(
         since_ms: since.map_or(0, |it| millis(now.saturating_sub(it))),
         limit,
         prefers_newest: after.is_none(),
+        wants_every_turn: false,
     })
 }
 
-async fn mask(api: &Api, name: &str) -> Result<Mask, Refusal> {
-    let name = name.to_owned();
-    api.handle.read(move |it| it.secrets_sent_for(&name)).await.map(Mask::new)
+struct Fetched {
+    findings: Result<Findings, Unread>,
+    hidden: Hidden,
+    claim: Option<Claim>,
 }
 
 /// Returns the progress instead, if that is wanted and the answer takes a while.
 async fn fetch(
     mut reading: Reading,
     api: &Api,
-    which: &Which,
+    which: Which,
     name: &str,
     wants_progress: bool,
-) -> Result<Result<Result<Findings, Unread>, Replaying>, Refusal> {
-    let deadline = Instant::now() + WAIT_MAX;
+) -> Result<Result<Fetched, Replaying>, Refusal> {
+    // The secrets must be those of the program that is read, whoever has its name by then. No program has the last id.
+    let asked = name.to_owned();
+    let known = api.handle.read(move |it| it.id_and_app_of(&asked)).await?;
+    let (id, app) = known.unwrap_or((ProgramId(u64::MAX), String::new()));
+    let (id, deadline, mut claim) = (which.id.unwrap_or(id), Instant::now() + WAIT_MAX, None);
     while Instant::now() < deadline {
         let command = Command::ReadPast(name.to_owned(), reading.poll.clone(), reading.reader);
-        let (executor, polled) = match api.handle.command(which.only(command)).await {
+        let (executor, polled) = match api.handle.command(Command::On(id, command.into())).await {
             Ok(Answer::PastRead(executor, polled)) => (executor, polled),
             Err(refusal) if refusal.kind != Pending => return Err(refusal),
             _ => continue,
@@ -128,12 +156,32 @@ async fn fetch(
                 let reading = format!("{}-{}", executor.0, reading.poll.reading);
                 return Ok(Err(Replaying { percent, reading }));
             }
+            Polled::Piece { bytes_left: bytes @ 1.., .. } => {
+                let new = || api.traces.claim(&app, bytes.saturating_mul(HELD_PER_BYTE), false);
+                if timeout(POLL_AGAIN_AFTER, claim.get_or_insert_with(new).granted()).await.is_err()
+                {
+                    reading.reader = Reader::Same(executor);
+                    continue;
+                }
+            }
             Polled::Unknown => sleep(PAUSE).await,
+            Polled::Refused => {
+                let why = format!(
+                    "app `{app}` has too many traces under way on the executor of `{name}`"
+                );
+                return Err(Overloaded.because(why).help("ask for fewer at a time"));
+            }
             _ => {}
         }
-        if let Some(answer) = reading.handle_reply(executor, polled) {
-            return Ok(Ok(answer));
+        let handle = move || (reading.handle_reply(executor, polled), reading);
+        let answer;
+        (answer, reading) = spawn_blocking(handle).await.map_err(|_| malformed())?;
+        if let Some(findings) = answer {
+            let hidden = api.handle.read(move |it| it.hidden_from(id)).await??;
+            return Ok(Ok(Fetched { findings, hidden, claim }));
         }
+        // One that begins again waits for its executor, whose places may be held by answers that wait for this.
+        claim.take_if(|_| reading.poll.offset == 0);
     }
     Err(Conflict.because(format!("no executor has read the past of `{name}` in time")))
 }

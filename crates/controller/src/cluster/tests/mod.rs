@@ -34,6 +34,7 @@ mod placer;
 mod pressure;
 mod receipts;
 mod releases;
+mod replays;
 mod revisions;
 mod rewinds;
 mod rollback_steps;

@@ -1,5 +1,6 @@
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::{Binding, Order, Secret};
+use driftwood_protocol::former_secrets::FORMER_SECRETS_MAX;
 
 use super::world::{World, ms};
 use crate::view::Refusal;
@@ -102,4 +103,24 @@ fn a_secret_is_withdrawn_only_once_every_executor_carries_that_to_its_anchors() 
     world.pass(ms(1_000));
     assert_eq!((first.1, second.1), (1, 0));
     assert!(first.0 < second.0 && second.0 < carried(&mut world).0);
+}
+
+#[test]
+fn former_secrets_are_masked_by_the_next_leader_and_past_their_bound_it_says_since_when() {
+    let mut world = World::with_programs(1, 1, 1);
+    let id = world.incarnation("p0").program;
+    let app = world.inspect("p0").program.app;
+    let set = |world: &mut World, value: String| {
+        let set = Command::SetSecret("KEY".into(), Secret(value), binding(&[&app], &["host"]));
+        world.command(set).unwrap();
+    };
+    let shown = |world: &World| {
+        let hidden = world.cluster.hidden_from(id).unwrap();
+        (hidden.forgotten_until_ms.is_some(), hidden.mask().text("key-000 key-001", <_>::default()))
+    };
+    (0..=FORMER_SECRETS_MAX).for_each(|it| set(&mut world, format!("key-{it:03}")));
+    world.elect();
+    assert_eq!(shown(&world), (false, "[masked] [masked]".into()));
+    world.command(Command::RemoveSecret("KEY".into())).unwrap();
+    assert_eq!(shown(&world), (true, "key-000 [masked]".into()));
 }

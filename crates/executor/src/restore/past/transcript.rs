@@ -72,7 +72,7 @@ impl Restorer {
         }
         let transcript: Transcript = postcard::from_bytes(&encoded)
             .map_err(|_| Unread::Lost("its worker's transcript is malformed".into()))?;
-        Ok(Transcript { is_clipped: transcript.is_clipped || reading.is_out_of_time, ..transcript })
+        Ok(Transcript { is_cut: transcript.is_cut || reading.is_out_of_time, ..transcript })
     }
 
     /// The last capture that this executor can reach from before so many `chunks`.

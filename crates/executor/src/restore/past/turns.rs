@@ -145,7 +145,7 @@ pub(super) fn sources(past: &Past) -> Vec<(&Point, Source<'_>)> {
 
 /// How many sources have only turns from before the selection, and the number of the next turn.
 fn passed_over(sources: &[(&Point, Source<'_>)], selection: &Selection) -> (usize, u64) {
-    let Selection { numbers, since_ms, limit, prefers_newest } = selection;
+    let Selection { numbers, since_ms, limit, prefers_newest, .. } = selection;
     let mut later = 0;
     for (index, (_, source)) in sources.iter().enumerate().rev() {
         let Source::Segment(Segment { turns, last_turn_ms, .. }) = source else { continue };

@@ -8,6 +8,7 @@ mod alarm_calls;
 mod arrivals;
 mod cancels;
 mod closed;
+mod codings;
 mod condensed_names;
 mod departures;
 mod dials;

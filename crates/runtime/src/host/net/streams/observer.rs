@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use driftwood_http::Request;
 use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::Opening;
-use driftwood_protocol::trace::{Note, Transcript};
+use driftwood_protocol::trace::{NOTED_CHARS_MAX, Note, Transcript};
 use driftwood_protocol::{Offset, Target};
 
 use super::tap::Tap;
@@ -16,8 +16,6 @@ use super::{Arrival, Key, Streams};
 use crate::host::net::dialogue::Dialogue;
 use crate::host::net::stream::Stream;
 
-/// How much of a call's method, URL and key a note has.
-const TEXT_CHARS_MAX: usize = 512;
 /// A slice that makes more has made over a thousand calls.
 const NOTES_MAX: usize = 4_096;
 
@@ -91,7 +89,7 @@ impl Streams {
         if self.observer.notes.is_some()
             && let Ok(Some((head, _))) = Request::parse(request)
         {
-            let short = |text: &str| text.chars().take(TEXT_CHARS_MAX).collect();
+            let short = |text: &str| text.chars().take(NOTED_CHARS_MAX).collect();
             let own_key = head.headers.values("idempotency-key").next();
             self.note(Note::Called {
                 call,

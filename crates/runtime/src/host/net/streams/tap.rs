@@ -4,17 +4,15 @@ use std::collections::BTreeMap;
 
 use driftwood_http::websocket::frame::{CLOSE, CONTINUATION};
 use driftwood_http::websocket::{FramePart, Messages};
-use driftwood_http::{Body, Request, Response};
+use driftwood_http::{Body, Request};
 use driftwood_protocol::Offset;
 use driftwood_protocol::answer_pieces::Piece;
 use driftwood_protocol::trace::{
-    Content, Exchange, Message, MessageKind, TRANSCRIPT_BYTES_MAX, Transcript,
+    Content, Cut, Exchange, Message, MessageKind, TRANSCRIPT_BYTES_MAX, Transcript,
 };
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
-use miniz_oxide::inflate::stream::{InflateState, inflate};
-use miniz_oxide::{DataFormat, MZFlush, MZStatus};
 
-use super::Key;
+use super::{Key, codings};
 use crate::host::net::dialogue::{Dialogue, final_head};
 use crate::host::net::reply::Reply;
 use crate::host::net::stream::Stream;
@@ -23,9 +21,6 @@ use crate::host::net::stream::Stream;
 const OVERHEAD_BYTES: usize = 128;
 /// What RFC 7692 leaves out of a compressed message, and then a last block that is empty.
 const DEFLATE_END: [u8; 9] = [0, 0, 0xff, 0xff, 1, 0, 0, 0xff, 0xff];
-/// How servers begin a gzip member: with no optional field, so that its data follows six more bytes.
-const GZIP_START: &[u8] = &[0x1f, 0x8b, 8, 0];
-const GZIP_TRAILER_BYTES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Tap {
@@ -100,7 +95,12 @@ impl Tap {
     pub fn handle_answer(&mut self, call: u64, key: Key, offset: Offset, bytes: &[u8]) {
         match self.answers.get_mut(&call) {
             // The call was made in an earlier turn.
-            None => self.append_raw(key, true, bytes),
+            None => {
+                let rest =
+                    self.append_raw(key, true, bytes).map(|it| &mut self.transcript.messages[it]);
+                rest.into_iter()
+                    .for_each(|it| it.content.cut = Cut { at_start: true, at_end: true });
+            }
             // A later attempt's answer takes the place of one that the guest was not shown.
             Some(answer) if offset == Offset(0) && !Piece::begins(bytes) => {
                 *answer = (Vec::new(), Some(key));
@@ -198,13 +198,14 @@ impl Tap {
         }
     }
 
-    fn append_raw(&mut self, key: Key, is_input: bool, bytes: &[u8]) {
+    fn append_raw(&mut self, key: Key, is_input: bool, bytes: &[u8]) -> Option<usize> {
         let last = self.transcript.messages.last().map(|it| (it.connection, it.is_input, it.kind));
         let index = match last == Some((key.0, is_input, MessageKind::Raw)) {
             true => Some(self.transcript.messages.len() - 1),
             false => self.begin(key, is_input, MessageKind::Raw),
         };
         self.append(index, bytes);
+        index
     }
 
     /// Nothing, if the transcript is full.
@@ -223,56 +224,52 @@ impl Tap {
     /// As many of `bytes` as there is room for.
     fn admit<'a>(&mut self, bytes: &'a [u8]) -> &'a [u8] {
         let count = bytes.len().min(TRANSCRIPT_BYTES_MAX.saturating_sub(self.bytes));
-        self.transcript.is_clipped |= count < bytes.len();
+        self.transcript.is_cut |= count < bytes.len();
         self.bytes += count;
         &bytes[..count]
     }
 
     pub fn finish(mut self) -> Transcript {
-        let mut room = TRANSCRIPT_BYTES_MAX;
-        for message in &mut self.transcript.messages {
-            let body = &mut message.content.body;
-            if message.kind == MessageKind::Compressed
-                && let Ok(plain) =
-                    decompress_to_vec_with_limit(&[&body[..], &DEFLATE_END].concat(), room)
-            {
-                room -= plain.len();
-                (message.kind, *body) = (MessageKind::Websocket, plain);
+        let Transcript { messages, exchanges, is_cut, goes_on, .. } = &mut self.transcript;
+        let room = &mut { TRANSCRIPT_BYTES_MAX };
+        // Returns whether that has lost anything.
+        let decode = |content: &mut Content, is_request: bool, room: &mut usize| {
+            let was_cut = content.cut.at_end;
+            let headers = match is_request {
+                true => Request::parse(&content.head).ok().flatten().map(|it| it.0.headers),
+                false => final_head(&content.head).ok().flatten().map(|it| it.0.headers),
+            };
+            headers.iter().for_each(|it| codings::decode(content, it, room));
+            content.cut.at_end && !was_cut
+        };
+        for Message { is_input, kind, content, .. } in messages {
+            *goes_on |= decode(content, *is_input, room);
+            if *kind == MessageKind::Compressed {
+                let deflated = [&std::mem::take(&mut content.body)[..], &DEFLATE_END].concat();
+                match decompress_to_vec_with_limit(&deflated, *room) {
+                    Ok(plain) => (*kind, content.body) = (MessageKind::Websocket, plain),
+                    Err(failed) => {
+                        *room = room.saturating_sub(failed.output.len());
+                        content.is_withheld = true;
+                    }
+                }
+                *room -= content.body.len();
             }
-            self.transcript.is_clipped |= message.kind == MessageKind::Compressed;
         }
-        for Exchange { call, request, response } in &mut self.transcript.exchanges {
+        for Exchange { call, request, response } in exchanges {
             let (answer, _) = self.answers.remove(call).unwrap_or_default();
             let head = final_head(&answer).ok().flatten();
+            let is_events =
+                head.as_ref().is_some_and(|it| it.0.headers.has_media_type("text/event-stream"));
             let answers_head = request.head.starts_with(b"HEAD ");
-            let is_gzip =
-                head.as_ref().is_some_and(|it| it.0.headers.lists("content-encoding", "gzip"));
-            // A subscription keeps no turn open, so its events may come after this one.
-            let may_go_on = |(head, end): &(Response, usize)| {
-                let is_over =
-                    |mut it: Body| it.advance(&answer[*end..]).is_ok() && it.is_complete();
-                head.headers.has_media_type("text/event-stream")
-                    && !head.body(false).is_ok_and(is_over)
-            };
-            self.transcript.is_clipped |=
-                request.head.starts_with(b"GET ") && head.as_ref().is_some_and(may_go_on);
             *response = content(&answer, head.map(|(it, end)| (it.body(answers_head).ok(), end)));
-            if is_gzip && let Some(plain) = gunzip(&response.body, room) {
-                room -= plain.len();
-                response.body = plain;
-            }
+            // A subscription keeps no turn open, so its events may come after this one.
+            *goes_on |= request.head.starts_with(b"GET ") && is_events && response.cut.at_end;
+            *goes_on |= decode(request, true, room) | decode(response, false, room);
         }
+        *is_cut |= *room == 0;
         self.transcript
     }
-}
-
-/// Nothing, unless `body` is exactly one member that fits in `room`. Any other is shown as it came.
-fn gunzip(body: &[u8], room: usize) -> Option<Vec<u8>> {
-    let (deflated, mut plain) = (body.strip_prefix(GZIP_START)?.get(6..)?, vec![0; room]);
-    let state = &mut InflateState::new_boxed(DataFormat::Raw);
-    let done = inflate(state, deflated, &mut plain, MZFlush::Finish);
-    let is_all = done.bytes_consumed + GZIP_TRAILER_BYTES == deflated.len();
-    (done.status == Ok(MZStatus::StreamEnd) && is_all).then(|| plain[..done.bytes_written].to_vec())
 }
 
 /// Splits a request or an answer whose head has this framing and this length.
@@ -280,10 +277,10 @@ fn content(bytes: &[u8], head: Option<(Option<Body>, usize)>) -> Content {
     let (framing, length) = head.unwrap_or_default();
     let (head, rest) = bytes.split_at(length);
     let (mut framing, mut body) = (framing.unwrap_or(Body::UntilClose), Vec::new());
-    if framing.decode(rest, usize::MAX, |content| body.extend(content)).is_err() {
-        body = rest.to_vec();
-    }
-    Content { head: head.to_vec(), body }
+    // An anchor ends an answer where its framing is malformed.
+    _ = framing.decode(rest, usize::MAX, |content| body.extend(content));
+    let cut = Cut { at_start: false, at_end: !framing.is_complete() };
+    Content { head: head.to_vec(), body, cut, is_withheld: false }
 }
 
 #[cfg(test)]
@@ -345,12 +342,12 @@ mod tests {
             tap.handle_request(1, b"GET / HTTP/1.1\r\n\r\n");
             tap.handle_answer(1, Key(1), Offset(0), &[head.as_bytes(), body].concat());
             let mut transcript = tap.finish();
-            (transcript.exchanges.remove(0).response.body, transcript.is_clipped)
+            (transcript.exchanges.remove(0).response.body, transcript.goes_on)
         };
-        let deflated = miniz_oxide::deflate::compress_to_vec(b"text", 6);
-        let member = [GZIP_START, &[0; 6], &deflated, &[0; GZIP_TRAILER_BYTES]].concat();
-        assert_eq!(shown("Content-Encoding: gzip", &member), (b"text".to_vec(), false));
-        assert_eq!(shown("Content-Encoding: gzip", &member.repeat(2)), (member.repeat(2), false));
+        let deflated = miniz_oxide::deflate::compress_to_vec_zlib(b"text", 6);
+        let compressed = format!("Content-Encoding: deflate\r\nContent-Length: {}", deflated.len());
+        assert_eq!(shown(&compressed, &deflated), (b"text".to_vec(), false));
+        assert_eq!(shown(&compressed, &vec![0xff; deflated.len()]), (Vec::new(), true));
         let events = "Content-Type: text/event-stream\r\nTransfer-Encoding: chunked";
         assert_eq!(shown(events, b"1\r\na\r\n"), (b"a".to_vec(), true));
         assert_eq!(shown(events, b"1\r\na\r\n0\r\n\r\n"), (b"a".to_vec(), false));
@@ -364,10 +361,10 @@ mod tests {
         tap.handle_answer(7, Key(2), Offset(0), b"HTTP/1.1 200 OK\r\n\r\nsec");
         tap.handle_answer(7, Key(1), Offset(24), b"late");
         tap.handle_answer(7, Key(2), Offset(22), b"ond");
-        assert!(!tap.transcript.is_clipped);
+        assert!(!tap.transcript.is_cut);
         tap.handle_logs(&vec![b'x'; TRANSCRIPT_BYTES_MAX]);
         let transcript = tap.finish();
         assert_eq!(transcript.exchanges[0].response.body, b"second");
-        assert!(transcript.is_clipped && transcript.logs.len() < TRANSCRIPT_BYTES_MAX);
+        assert!(transcript.is_cut && transcript.logs.len() < TRANSCRIPT_BYTES_MAX);
     }
 }

@@ -1,5 +1,7 @@
 //! Carries out the controller's orders: starts and ends incarnations, replicas and links.
 
+mod measuring;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +9,11 @@ use std::time::Duration;
 use driftwood_encryption::Keys;
 use driftwood_protocol::audit::Check;
 use driftwood_protocol::control::{
-    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
-    micros, millis,
+    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Status, millis,
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
 use driftwood_protocol::past::{COPY_TIMEOUT, Copying, Past};
-use driftwood_protocol::rewind::Review;
 use driftwood_protocol::trace::Poll;
 use driftwood_protocol::turn_quota::TurnShares;
 use driftwood_protocol::upgrade::Terms;
@@ -30,23 +30,19 @@ use crate::consoles::Consoles;
 use crate::disuse::IdleTimes;
 use crate::forgotten::Forgotten;
 use crate::holder::Holders;
-use crate::idlers::{self, Idlers};
+use crate::idlers::Idlers;
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage, Waits};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::preloads::Preloads;
-use crate::readings::Readings;
 use crate::repair::Repairer;
+use crate::replays::Replays;
 use crate::restore::Preparation;
 use crate::roster::Roster;
-use crate::sampler::{Sampler, Use};
+use crate::sampler::Sampler;
 use crate::succession::Succession;
 use crate::usage::UsageMeter;
 
 pub const TICK: Duration = Duration::from_millis(250);
-/// Memory is measured this often, so the last heap shows there before the next is let in.
-const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
-/// As many as the controller moves off an executor at a time.
-const LARGEST_MAX: usize = 8;
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
@@ -58,6 +54,8 @@ struct Slot {
     counted: Usage,
     /// The same at the last sample.
     sampled: (Duration, Waits),
+    /// The most memory that they have shown.
+    peak_bytes: u64,
     precedence: driftwood_worker::Precedence,
     _task: Box<dyn Send + Sync>,
 }
@@ -95,7 +93,7 @@ pub struct Supervisor {
     checks: JoinSet<()>,
     repairer: Repairer,
     consoles: Consoles,
-    readings: Readings,
+    replays: Replays,
     /// An operator is waiting for each.
     errands: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
@@ -106,7 +104,7 @@ impl Supervisor {
         Self {
             repairer: Repairer::new(ports.restorer.clone()),
             consoles: Consoles::new(ports.restorer.clone()),
-            readings: Readings::new(ports.restorer.clone()),
+            replays: Replays::new(ports.clone()),
             holders: ports.restorer.holders.clone(),
             ports,
             keys: executor.keys.clone(),
@@ -183,8 +181,13 @@ impl Supervisor {
             Order::Locate(request) => {
                 self.report([Report::Located(request, self.ports.log.durable())]);
             }
-            Order::DryRun(request, order) => self.dry_run(request, *order),
-            Order::Review(question, review) => self.review(question, *review),
+            Order::DryRun(request, order) => {
+                self.replays.dry_run(request, self.peak_bytes(order.spec.id), *order)
+            }
+            Order::Review(question, review) => {
+                self.replays.review(question, self.peak_bytes(review.spec.id), *review)
+            }
+            Order::StillWanted(numbers) => self.replays.handle_wanted(&numbers),
             Order::Stop(id) if self.slot(id).is_none() => _ = self.early_stops.insert(id),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::ForceStop(id) => self.post_to(id, Mail::ForceStop),
@@ -285,80 +288,6 @@ impl Supervisor {
         self.report(report);
     }
 
-    /// Repeats what went unanswered, and brings `vitals` up to date.
-    pub fn handle_tick(&mut self, vitals: &mut Vitals) {
-        let (wall, now) = (self.ports.platform.wall(), self.now());
-        if self.wall.handle_reading(wall, now).is_some_and(i64::is_positive) {
-            self.post_to_all(|| Mail::WallClockSet);
-        }
-        self.sample();
-        let durable = self.ports.log.durable();
-        // After `durable`, so that no chunk before that is of a program which is passed over.
-        self.active.extend(self.stirred.lock().drain(..));
-        self.active
-            .iter()
-            .filter_map(|it| self.slots.get(it))
-            .for_each(|it| self.roster.handle_activity(it.id));
-        let chunks = |id: Incarnation| self.slots[&id.program].gauges.get().chunks;
-        vitals.watermarks = self.roster.watermarks(durable, chunks);
-        let reports = self.roster.poll_reports(now, chunks);
-        self.report(reports);
-        self.ports.restorer.tails.expire();
-        self.ports.restorer.background_tails.expire();
-        self.ports.restorer.recent.expire();
-        self.readings.expire();
-        self.connections.handle_tick(now, TICK);
-        self.announce_anchors();
-
-        vitals.unreachable = self.unreachable();
-        vitals.lifelines = self.connections.lifelines();
-        vitals.flapping = self.connections.flapping(now);
-        vitals.unsteady = self.connections.unsteady(now);
-        vitals.memory = self.ports.platform.memory();
-        vitals.programs = self.slots.len() + self.preparations.len();
-        let downloading = self.preparations.iter().filter(|(_, it)| it.progress().is_downloading());
-        vitals.downloading = downloading.map(|(program, _)| *program).collect();
-        vitals.memory_bytes = 0;
-        self.active.retain(|program| {
-            let Some(Slot { gauges, counted, .. }) = self.slots.get_mut(program) else {
-                return false;
-            };
-            let before = std::mem::replace(counted, gauges.get());
-            // These two are a worker's word, and a guest may have taken that over.
-            vitals.memory_bytes = vitals.memory_bytes.saturating_add(counted.memory_bytes);
-            vitals.busy_us = vitals.busy_us.saturating_add(micros(counted.busy - before.busy));
-            self.usage.add(*program, counted.busy - before.busy, counted.memory_bytes);
-            vitals.events += counted.events - before.events;
-            counted.memory_bytes > 0
-                || counted.is_stuck
-                || *counted != before
-                || !gauges.stop_reading(before)
-        });
-        if let stuck @ 1.. = self.active_slots().filter(|slot| slot.counted.is_stuck).count() {
-            self.ports.restorer.layers.cache.suspect_slowness(stuck);
-        }
-        (vitals.pressure, vitals.queue) = self.sampler.report(&self.ports);
-        self.holders.handle_load(vitals.pressure.load);
-        let pressure = self.ports.platform.pretended_pressure().unwrap_or(vitals.pressure);
-        self.ports.log.set_pace(self.ports.links.follow(now, pressure, self.sampler.shared_load()));
-        let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
-        self.report(usage.map(Report::Usage));
-        self.offer_idlers(now, vitals.memory);
-        self.admit_extra_heap(now, vitals.memory);
-        let hung = self.active_slots().filter(|slot| slot.counted.is_hung);
-        vitals.hung = hung.map(|slot| slot.id.program).take(LARGEST_MAX).collect();
-        vitals.largest =
-            if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
-    }
-
-    fn offer_idlers(&mut self, now: Duration, memory: Memory) {
-        let is_disk_tight = self.ports.restorer.layers.cache.is_nearly_full();
-        let offers = self.idlers.poll_offers(now, idlers::Pressure { memory, is_disk_tight });
-        for id in offers.into_iter().chain(self.idle_times.poll_offers(now)) {
-            self.post_to(id, Mail::Offer);
-        }
-    }
-
     fn report_disuse(&mut self, now: Duration, id: Incarnation, status: &Status) {
         self.count_what_was_heard(now, id);
         let disuse = self.idle_times.handle_status(now, id);
@@ -375,49 +304,6 @@ impl Supervisor {
         }
     }
 
-    fn admit_extra_heap(&mut self, now: Duration, memory: Memory) {
-        let largest = self.active_slots().map(|slot| slot.counted.memory_bytes).max().unwrap_or(0);
-        if now >= self.next_extra_heap_at && memory.can_spare(largest.saturating_mul(2)) {
-            self.next_extra_heap_at = now + EXTRA_HEAP_EVERY;
-            self.ports.restorer.scheduler.admit_extra_heap();
-        }
-    }
-
-    /// Waits until it is time for [`Self::sample`], between two ticks. Cancel safe.
-    pub fn sample_due(&self) -> impl Future<Output = ()> + use<> {
-        let (ports, at) = (self.ports.clone(), self.sampler.next_at());
-        async move { ports.admission.until_busy_after(at).await }
-    }
-
-    pub fn sample(&mut self) {
-        self.active.extend(self.stirred.lock().drain(..));
-        let mut uses = Vec::new();
-        for program in &self.active {
-            let Some(Slot { gauges, sampled, app, .. }) = self.slots.get_mut(program) else {
-                continue;
-            };
-            let Usage { busy, waits, .. } = gauges.get();
-            let before = std::mem::replace(sampled, (busy, waits));
-            if before != *sampled {
-                let (cpu, waits) = (busy - before.0, waits - before.1);
-                uses.push(Use { program: *program, app: app.clone(), cpu, waits });
-            }
-        }
-        self.sampler.sample(&self.ports, &uses);
-        // A guest that does not run needs no weight, and hears of it once it has.
-        let precedences = self
-            .ports
-            .admission
-            .with(|it, now| Vec::from_iter(uses.iter().map(|used| it.precedence(now, &used.app))));
-        for (Use { program, .. }, precedence) in uses.iter().zip(precedences) {
-            let slot = self.slots.get_mut(program).expect("it has just been sampled");
-            if std::mem::replace(&mut slot.precedence, precedence) != precedence {
-                _ = slot.mailbox.send(Mail::Precedence(precedence));
-            }
-        }
-        self.report_turn_use();
-    }
-
     fn limit_turns(&mut self, shares: TurnShares) {
         let changed =
             BTreeMap::from_iter(self.ports.admission.with(|it, now| it.handle_shares(now, shares)));
@@ -431,14 +317,6 @@ impl Supervisor {
 
     fn report_turn_use(&self) {
         self.report(self.ports.admission.with(|it, _| it.poll_turn_use()).map(Report::TurnUse));
-    }
-
-    fn largest(&self) -> Vec<(ProgramId, u64)> {
-        let sizes = self.active_slots().map(|slot| (slot.id.program, slot.counted.memory_bytes));
-        let mut sizes: Vec<_> = sizes.filter(|(_, bytes)| *bytes > 0).collect();
-        sizes.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
-        sizes.truncate(LARGEST_MAX);
-        sizes
     }
 
     /// The anchors that have no link, and for how many milliseconds.
@@ -524,6 +402,7 @@ impl Supervisor {
             precedence: Default::default(),
             counted: Usage::default(),
             sampled: Default::default(),
+            peak_bytes: 0,
             _task: task,
         };
         self.slots.insert(id.program, slot);
@@ -570,21 +449,6 @@ impl Supervisor {
         }
     }
 
-    fn dry_run(&mut self, request: u64, order: driftwood_protocol::dry_run::DryRun) {
-        let (ports, durable) = (self.ports.clone(), self.ports.log.durable());
-        self.run_errand(async move {
-            let tried = ports.restorer.dry_run(order, durable, ports.clock.clone());
-            Some(Report::Tried(request, tried.await))
-        });
-    }
-
-    fn review(&mut self, question: u64, review: Review) {
-        let (ports, durable) = (self.ports.clone(), self.ports.log.durable());
-        self.run_errand(async move {
-            Some(Report::Reviewed(question, ports.restorer.review(review, durable).await))
-        });
-    }
-
     fn copy_records(&mut self, order: Box<Copying>) {
         let (restorer, tag) = (self.ports.restorer.clone(), Tag(self.ports.platform.random()));
         self.run_errand(async move {
@@ -597,7 +461,7 @@ impl Supervisor {
     /// The leader's word of how far our log is durable may be older than the turn that a user has just seen.
     fn read_past(&mut self, request: u64, poll: Poll, mut past: Past) {
         past.close(self.ports.log.durable());
-        let polled = self.readings.poll(poll, past);
+        let polled = self.replays.read(poll, self.peak_bytes(past.program), past);
         self.run_errand(async move { Some(Report::PastRead(request, polled.await)) });
     }
 
@@ -633,8 +497,8 @@ impl Supervisor {
         }
     }
 
-    fn active_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.active.iter().filter_map(|program| self.slots.get(program))
+    fn peak_bytes(&self, program: ProgramId) -> u64 {
+        self.slots.get(&program).map_or(0, |it| it.peak_bytes)
     }
 
     fn slot(&self, id: Incarnation) -> Option<&Slot> {

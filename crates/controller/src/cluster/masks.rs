@@ -1,0 +1,67 @@
+//! Which secrets a program's traces must not show.
+
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::former_secrets::Fingerprint;
+
+use super::Cluster;
+use super::apps::Apps;
+use super::goals::Goal;
+use super::secrets::ClusterSecrets;
+use crate::masking::{Mask, fingerprints};
+use crate::view::Refusal;
+
+/// All that anchors may have sent for a program, or for one whose memory it has.
+pub struct Hidden {
+    values: Vec<String>,
+    former: Vec<Fingerprint>,
+    /// A secret that is in neither list was in use until this date.
+    pub forgotten_until_ms: Option<u64>,
+}
+
+impl Hidden {
+    pub fn mask(self) -> Mask {
+        Mask::new(self.values.iter().flat_map(|it| fingerprints(it)).chain(self.former).collect())
+    }
+}
+
+impl Cluster {
+    pub(crate) fn id_and_app_of(&self, name: &str) -> Option<(ProgramId, String)> {
+        self.fleet.named(name).map(|it| (it.id(), it.spec.app.clone()))
+    }
+
+    pub(crate) fn hidden_from(&self, id: ProgramId) -> Result<Hidden, Refusal> {
+        let program = self.surviving(id)?;
+        // A fork has its parent's fingerprints, unless 0.5.0 made it.
+        let parents = program.record.history.parents();
+        let ancestors = parents.flat_map(|it| it.forks.iter().map(|it| it.id).chain([it.id]));
+        let own = ancestors
+            .chain(program.record.belongs_to())
+            .chain([id])
+            .filter_map(|it| self.accesses.wanted().get(&it));
+        let (app, own) = (&program.spec.app, Vec::from_iter(own));
+        let shared = self.secrets.record().values.values();
+        let shared = shared.filter(|it| it.binding.apps.contains(app));
+        let values = shared.chain(own.iter().flat_map(|it| it.secrets.values()));
+        let former = self.secrets.former_of(app).chain(own.iter().map(|it| &it.former));
+        let former = Vec::from_iter(former);
+        Ok(Hidden {
+            values: values.map(|it| it.value.0.clone()).collect(),
+            former: former.iter().flat_map(|it| &it.kept).map(|it| it.0).collect(),
+            forgotten_until_ms: former.iter().filter_map(|it| it.forgotten_until_ms).max(),
+        })
+    }
+
+    /// Sets or removes the shared secret of this `name`.
+    pub(super) fn change_secret(
+        &mut self,
+        name: &str,
+        change: impl FnOnce(&mut ClusterSecrets, &Apps) -> Result<bool, Refusal>,
+    ) -> Result<Goal, Refusal> {
+        let (old, now_ms) = (self.secrets.record().values.get(name).cloned(), self.now_ms());
+        let has_changed = change(&mut self.secrets, &self.apps)?;
+        if let Some(old) = old.filter(|_| has_changed) {
+            self.secrets.retire(name, &old, &self.apps, now_ms);
+        }
+        Ok(self.save_secrets(has_changed))
+    }
+}
