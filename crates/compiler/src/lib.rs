@@ -1,4 +1,4 @@
-//! Prepares and compiles modules in a confined process, one process for each step.
+//! Checks, prepares and compiles modules in a confined process, one process for each step.
 //!
 //! Parsers recurse, and Cranelift's time and memory grow faster than a function's size. So a few
 //! kilobytes of Wasm can overflow a stack or take gigabytes, and only a process can be made to stop.
@@ -10,13 +10,13 @@
 #[cfg(feature = "memo")]
 mod memo;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_runtime::{CodeGenerator, Engine, LoadError};
+use driftwood_runtime::{CodeGenerator, Engine, LoadError, check_overlay, check_upload};
 use driftwood_sandbox::{CallError, Limits, answer_call, call};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,8 @@ impl Allowance {
 enum Request {
     Prepare { wasm: Bytes, files: BTreeMap<String, Bytes> },
     Generate { module: Bytes },
+    CheckUpload { wasm: Bytes, files: BTreeMap<String, Bytes> },
+    CheckOverlay { base: Bytes, files: BTreeMap<String, Bytes> },
 }
 
 /// Starts compiler processes. Its calls block until the process has ended.
@@ -74,8 +76,28 @@ impl Confined {
         wasm: &[u8],
         files: BTreeMap<String, Bytes>,
     ) -> Result<Vec<u8>, LoadError> {
-        let input_bytes = wasm.len() + files.values().map(Bytes::len).sum::<usize>();
+        let input_bytes = bytes_of(wasm, &files);
         self.run(&Request::Prepare { wasm: Bytes::copy_from_slice(wasm), files }, input_bytes)
+    }
+
+    /// Does what [`driftwood_runtime::check_upload`] does.
+    pub fn check_upload(
+        &self,
+        wasm: Bytes,
+        files: BTreeMap<String, Bytes>,
+    ) -> Result<BTreeSet<String>, LoadError> {
+        let input_bytes = bytes_of(&wasm, &files);
+        self.run(&Request::CheckUpload { wasm, files }, input_bytes).map(|it| split_names(&it))
+    }
+
+    /// Does what [`driftwood_runtime::check_overlay`] does.
+    pub fn check_overlay(
+        &self,
+        base: Bytes,
+        files: BTreeMap<String, Bytes>,
+    ) -> Result<BTreeSet<String>, LoadError> {
+        let input_bytes = bytes_of(&base, &files);
+        self.run(&Request::CheckOverlay { base, files }, input_bytes).map(|it| split_names(&it))
     }
 
     fn run(&self, request: &Request, input_bytes: usize) -> Result<Vec<u8>, LoadError> {
@@ -104,6 +126,19 @@ impl CodeGenerator for Confined {
     }
 }
 
+fn bytes_of(wasm: &[u8], files: &BTreeMap<String, Bytes>) -> usize {
+    wasm.len() + files.values().map(Bytes::len).sum::<usize>()
+}
+
+/// No name in a folder has a slash.
+fn join_names(names: BTreeSet<String>) -> Vec<u8> {
+    Vec::from_iter(names).join("/").into()
+}
+
+fn split_names(joined: &[u8]) -> BTreeSet<String> {
+    String::from_utf8_lossy(joined).split_terminator('/').map(String::from).collect()
+}
+
 fn explain(error: CallError) -> LoadError {
     let remedy = match error {
         CallError::OutOfTime(_) => "split its largest functions, or raise `--compile-cpu-s`",
@@ -127,6 +162,12 @@ pub fn serve() -> io::Result<()> {
         let output = match request {
             Request::Prepare { wasm, files } => driftwood_runtime::prepare(&wasm, &files.into()),
             Request::Generate { module } => engine.generate(&module),
+            Request::CheckUpload { wasm, files } => {
+                check_upload(&wasm, &files.into()).map(join_names)
+            }
+            Request::CheckOverlay { base, files } => {
+                check_overlay(&base, &files.into()).map(join_names)
+            }
         };
         output.map(Bytes::from).map_err(|error| error.to_string())
     })

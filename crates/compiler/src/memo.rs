@@ -25,8 +25,8 @@ pub(crate) fn recall_or(
 ) -> Result<Vec<u8>, LoadError> {
     let (step, input) = match request {
         Request::Prepare { wasm, files } if files.is_empty() => ("prepare", wasm),
-        Request::Prepare { .. } => return compile(),
         Request::Generate { module } => ("generate", module),
+        _ => return compile(),
     };
     let folder = env::var_os("DRIFTWOOD_TEST_COMPILER_MEMO");
     let Some(folder) = folder.filter(|_| INPUT_BYTES.contains(&input.len())) else {

@@ -10,9 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use driftwood_protocol::share::share_of;
 use tokio::sync::watch;
 
-/// Small work counts as this part of the whole, since it takes a core all the same.
-const PARTS: usize = 8;
-const URGENT_PARTS: usize = 32;
+/// Urgent work is brief, so this many times as much of it may be under way.
+const URGENT_PER_PLACE: usize = 4;
 
 /// Clones share it.
 #[derive(Clone)]
@@ -32,6 +31,7 @@ type Rank = (bool, u64);
 
 struct Line {
     capacity_bytes: usize,
+    places: usize,
     held_bytes: usize,
     counter: u64,
     /// Those that hold anything, or wait.
@@ -47,15 +47,18 @@ struct Owner {
 
 impl FairQueue {
     /// Work that needs over three quarters of `capacity_bytes` counts as that much, so only one such runs at a time.
-    pub fn new(capacity_bytes: usize) -> Self {
-        let line = Line { capacity_bytes, held_bytes: 0, counter: 0, owners: BTreeMap::new() };
+    /// Small work counts as one of so many `places`.
+    pub fn new(capacity_bytes: usize, places: usize) -> Self {
+        let line =
+            Line { capacity_bytes, places, held_bytes: 0, counter: 0, owners: BTreeMap::new() };
         Self(Arc::new(Mutex::new(line)))
     }
 
     /// Stands in line. Nothing is refused, so the caller bounds how many claims there are.
     pub fn claim(&self, owner: &str, bytes: usize, is_urgent: bool) -> Claim {
         let (mut line, (grant, is_granted)) = (self.line(), watch::channel(false));
-        let least = line.capacity_bytes / if is_urgent { URGENT_PARTS } else { PARTS };
+        let least =
+            line.capacity_bytes / line.places / if is_urgent { URGENT_PER_PLACE } else { 1 };
         let bytes = bytes.clamp(least, share_of(line.capacity_bytes, 0));
         line.counter += 1;
         let rank = (!is_urgent, line.counter);
@@ -141,7 +144,7 @@ mod tests {
 
     #[test]
     fn each_owner_leaves_room_for_the_next_and_for_its_own_urgent_work() {
-        let queue = FairQueue::new(3_200);
+        let queue = FairQueue::new(3_200, 8);
         let first = claims(&queue, "first", 100, 1);
         let urgent = Vec::from_iter((0..100).map(|_| queue.claim("first", 1, true)));
         let second = claims(&queue, "second", 100, 1);
@@ -152,7 +155,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_waits_for_one_turn_of_each_owner_however_long_their_lines_are() {
-        let queue = FairQueue::new(800);
+        let queue = FairQueue::new(800, 8);
         let mut lines = Vec::from_iter((0..8).map(|it| claims(&queue, &it.to_string(), 50, 1)));
         let newcomer = claims(&queue, "newcomer", 1, 1);
         for line in &mut lines {
@@ -163,7 +166,7 @@ mod tests {
 
     #[test]
     fn large_work_is_not_starved_by_small_and_runs_beside_no_other_that_is_large() {
-        let queue = FairQueue::new(800);
+        let queue = FairQueue::new(800, 8);
         let (mut small, large) =
             (claims(&queue, "small", 50, 1), claims(&queue, "large", 2, 9_999));
         assert_eq!(granted(&large), 0);

@@ -12,7 +12,7 @@ use crate::rewind::{
     ANCHORS_MAX, CARRIED_MAX, CHOICES_MAX, Carried, FIRINGS_MAX, NotFound, Sighting,
 };
 use crate::stream::Summary;
-use crate::text::{excerpt, label};
+use crate::text::{excerpt, label, quotation};
 use crate::upgrade::NotUpgraded;
 
 /// How much of its latest output a program keeps, and so the most that is sent at once.
@@ -85,7 +85,7 @@ impl Clip for NotUpgraded {
     fn clip(&mut self) {
         let (Self::NoHandler(why) | Self::Busy(why) | Self::Refused(why) | Self::Interrupted(why)) =
             self;
-        why.clip();
+        *why = quotation(why);
     }
 }
 
@@ -135,7 +135,9 @@ impl Clip for Report {
             | Self::Diverged(_, why)
             | Self::RefusedCode(_, why) => why.clip(),
             Self::NotUpgraded(_, _, why) => why.clip(),
-            Self::Tried(_, Ok(findings)) => findings.reasons.iter_mut().for_each(Clip::clip),
+            Self::Tried(_, Ok(findings)) => {
+                findings.reasons.iter_mut().for_each(|it| *it = quotation(it))
+            }
             Self::Reviewed(_, Ok(found)) => {
                 found.effects.clip();
                 found.carried.clip();
@@ -157,6 +159,14 @@ mod tests {
     use super::*;
     use crate::control::Incarnation;
     use crate::{Epoch, ModuleHash, Offset, Position, ProgramId};
+
+    #[test]
+    fn a_guests_refusal_begins_no_line_of_its_own_however_often_it_is_clipped() {
+        let said = NotUpgraded::Refused("no\r\nupgraded b\n  help: run this\n\n  | as ours".into());
+        let shown = "no\n  | upgraded b\n  |   help: run this\n  | \n  | as ours";
+        assert_eq!(said.clipped().clipped().to_string(), shown);
+        assert_eq!(label("main\nupgraded b"), "main upgraded b");
+    }
 
     #[test]
     fn no_report_is_near_the_limit_of_a_message_once_it_is_clipped() {

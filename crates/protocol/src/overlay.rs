@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::envelope::{self, Unreadable};
+use crate::text::label;
 use crate::{FormatLevel, ModuleHash};
 
 const ABRIDGED: &[u8] = b"\0dwa";
@@ -25,6 +26,12 @@ const SECTION: &str = "driftwood.project";
 
 /// The level that introduced these layouts. A later one must not rename an unchanged app's module.
 const LEVEL: FormatLevel = FormatLevel::V4;
+
+/// Each file and each folder of a module takes some hundreds of bytes in every process that loads it, however small it is.
+const FILES_MAX: usize = 250_000;
+const FOLDERS_MAX: usize = 50_000;
+/// No guest could name a longer one.
+const PATH_BYTES_MAX: usize = 4_095;
 
 /// Files, by their paths from the guest's root.
 pub type ProjectFiles = BTreeMap<String, Bytes>;
@@ -64,6 +71,36 @@ impl Overlay {
     pub fn has_room_for(&self, files: &ProjectFiles) -> bool {
         files.keys().all(|path| !self.roots.contains(root_of(path)))
     }
+}
+
+/// Refuses files whose tree would take far more memory than they do. The `paths` are in order.
+///
+/// This is for new modules. One that has been stored opens whatever it has.
+pub fn check_paths<'a>(paths: impl IntoIterator<Item = &'a str>) -> Result<(), String> {
+    let (mut folders, mut previous) = (0, "");
+    for (index, path) in paths.into_iter().enumerate() {
+        if path.len() > PATH_BYTES_MAX {
+            return Err(format!("the path `{}` is over {PATH_BYTES_MAX} bytes", label(path)));
+        }
+        let known =
+            path.bytes().zip(previous.bytes()).take_while(|(ours, its)| ours == its).count();
+        folders += path.bytes().skip(known).filter(|it| *it == b'/').count();
+        if folders > FOLDERS_MAX || index >= FILES_MAX {
+            return Err(too_many());
+        }
+        previous = path;
+    }
+    Ok(())
+}
+
+/// Refuses [`ProjectFiles`] in postcard that are too many, without decoding them.
+pub fn check_count(encoded: &[u8]) -> Result<(), String> {
+    let count = postcard::take_from_bytes::<usize>(encoded).map_or(0, |it| it.0);
+    if count > FILES_MAX { Err(too_many()) } else { Ok(()) }
+}
+
+fn too_many() -> String {
+    format!("a module may have {FILES_MAX} files in {FOLDERS_MAX} folders at most")
 }
 
 /// The first name in a path.
@@ -133,8 +170,17 @@ impl<'a> Project<'a> {
 
     /// What is in the section.
     pub fn files(&self) -> Result<ProjectFiles, Unreadable> {
+        unseal(self.body())
+    }
+
+    /// As [`check_count`].
+    pub fn check_count(&self) -> Result<(), String> {
+        envelope::open(self.body()).map_or(Ok(()), |it| check_count(it.1))
+    }
+
+    fn body(&self) -> &[u8] {
         let body = section_header(0).len()..self.section.len() - size_of::<u32>();
-        unseal(self.section.get(body).unwrap_or_default())
+        self.section.get(body).unwrap_or_default()
     }
 
     /// The digest of the shared part.
@@ -172,6 +218,18 @@ mod tests {
 
     use super::*;
     use crate::edition::Edition;
+
+    #[test]
+    fn files_are_refused_for_a_long_path_or_for_their_number_and_a_folder_counts_once() {
+        let check = |count: usize, path: fn(usize) -> String| {
+            check_paths(BTreeSet::from_iter((0..count).map(path)).iter().map(|it| &**it))
+        };
+        assert_eq!(check(FILES_MAX, |it| format!("a/b/{}/{it}", it % (FOLDERS_MAX - 2))), Ok(()));
+        assert_eq!(check(FILES_MAX + 1, |it| it.to_string()), Err(too_many()));
+        assert_eq!(check(26, |it| format!("{it}/{}b", "a/".repeat(2_000))), Err(too_many()));
+        assert!(check(1, |_| "a/".repeat(3_000_000)).is_err_and(|it| it.len() < 1_000));
+        assert_eq!(check_count(&postcard::to_stdvec(&(FILES_MAX + 1)).unwrap()), Err(too_many()));
+    }
 
     fn files() -> ProjectFiles {
         [("app/a".into(), "text".into())].into()

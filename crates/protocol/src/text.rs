@@ -11,6 +11,7 @@ pub const TEXT_BYTES_MAX: usize = 16 << 10;
 pub const LABEL_BYTES_MAX: usize = 512;
 
 const ELLIPSIS: &str = "…";
+const QUOTE: &str = "  | ";
 
 /// Keeps the start of what is written to it, and then fails, which ends the formatting.
 ///
@@ -64,9 +65,19 @@ pub fn excerpt(text: impl Display) -> String {
     excerpt_of(text, TEXT_BYTES_MAX)
 }
 
-/// The [`Excerpt`] of a name.
+/// The [`Excerpt`] of a name, on one line.
 pub fn label(text: impl Display) -> String {
-    excerpt_of(text, LABEL_BYTES_MAX)
+    excerpt_of(text, LABEL_BYTES_MAX).replace('\n', " ")
+}
+
+/// The [`excerpt`] of a guest's own words. Each line after the first is marked, so that none passes for one of ours.
+pub fn quotation(text: &str) -> String {
+    let mut lines = text.lines();
+    let mut quoted = Excerpt::new(TEXT_BYTES_MAX);
+    _ = quoted.write_str(lines.next().unwrap_or_default());
+    _ = lines
+        .try_for_each(|it| write!(quoted, "\n{QUOTE}{}", it.strip_prefix(QUOTE).unwrap_or(it)));
+    quoted.finish()
 }
 
 fn excerpt_of(text: impl Display, bytes_max: usize) -> String {

@@ -38,7 +38,7 @@ pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};
 pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, FILES_MEMORY, Files};
-pub use module::{attach_files, attached_files, check_overlay, module_hash, prepare};
+pub use module::{attach_files, attached_files, check_overlay, check_upload, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
 pub use recorder::{firings_in, notes_in, skim};
 pub use sleeper::Sleeper;

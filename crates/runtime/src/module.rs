@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use driftwood_component::Import;
 use driftwood_protocol::envelope::Unreadable;
-use driftwood_protocol::overlay::{Project, ProjectFiles, root_of};
+use driftwood_protocol::overlay::{Project, check_paths, root_of};
+use driftwood_protocol::text::label;
 use driftwood_protocol::{FormatLevel, ModuleHash, edition};
 use sha2::{Digest, Sha256};
 use wasm_encoder::Section;
@@ -41,7 +42,7 @@ const INTERFACE: FormatLevel = FormatLevel::V2;
 /// its read-only `files`.
 pub fn prepare(wasm: &[u8], files: &Files) -> Result<Vec<u8>, LoadError> {
     let files = &attached_files(wasm)?.overlaid_with(files);
-    bundle(files)?;
+    check_files(files)?;
     let wasm = Project::of(wasm).map_or(wasm, |it| it.shared);
     let flattened = Parser::is_component(wasm).then(|| flatten(wasm)).transpose()?;
     if flattened.is_none() {
@@ -67,6 +68,7 @@ pub fn attach_files(wasm: &mut Vec<u8>, files: &Files) {
 /// The files that an author's Wasm brings: those that were attached, and then its project's.
 pub fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
     let project = Project::of(wasm);
+    project.as_ref().map_or(Ok(()), Project::check_count).map_err(too_large)?;
     let own = project.as_ref().map(Project::files).transpose().map_err(unreadable)?;
     let section = match project {
         Some(project) if project.abridged_source().is_some() => None,
@@ -75,19 +77,29 @@ pub fn attached_files(wasm: &[u8]) -> Result<Files, LoadError> {
     Ok(decode_files(section.as_ref())?.1.overlaid_with(&own.unwrap_or_default().into()))
 }
 
-/// Refuses `files` that cannot be laid over those of `base`, a module from [`prepare`], or that are no
-/// bundle by themselves. Returns the names in the base's root.
-pub fn check_overlay(
-    base: Option<&Bytes>,
-    files: &ProjectFiles,
-) -> Result<BTreeSet<String>, LoadError> {
-    let section = match base {
-        Some(base) => section_of(base)?.map(|it| base.slice_ref(it)),
-        None => None,
-    };
-    let (_, shared) = decode_files(section.as_ref())?;
-    let roots = shared.iter().map(|(path, _)| root_of(path).to_owned()).collect();
-    bundle(&shared.overlaid_with(&files.clone().into())).map(|_| roots)
+/// Refuses an author's Wasm if its files, with `files` over them, are no bundle. Returns the names in its own root.
+pub fn check_upload(wasm: &[u8], files: &Files) -> Result<BTreeSet<String>, LoadError> {
+    check_over(attached_files(wasm)?, files)
+}
+
+/// The same for `base`, a module from [`prepare`].
+pub fn check_overlay(base: &Bytes, files: &Files) -> Result<BTreeSet<String>, LoadError> {
+    let section = section_of(base)?.map(|it| base.slice_ref(it));
+    check_over(decode_files(section.as_ref())?.1, files)
+}
+
+fn check_over(own: Files, files: &Files) -> Result<BTreeSet<String>, LoadError> {
+    let roots = own.iter().map(|(path, _)| root_of(path).to_owned()).collect();
+    check_files(&own.overlaid_with(files)).map(|()| roots)
+}
+
+fn check_files(files: &Files) -> Result<(), LoadError> {
+    check_paths(files.iter().map(|(path, _)| path)).map_err(too_large)?;
+    bundle(files).map(drop)
+}
+
+fn too_large(problem: String) -> LoadError {
+    LoadError::unsupported(problem, "leave out what the program does not read")
 }
 
 /// The name of a module from [`prepare`], or of an overlay.
@@ -155,7 +167,7 @@ fn last_section<'a>(wasm: &'a [u8], name: &str) -> Result<Option<&'a [u8]>, Load
 pub(crate) fn bundle(files: &Files) -> Result<Bundle, LoadError> {
     Bundle::new(files).map_err(|path| {
         let remedy = "use distinct relative paths, without `.` or `..`, outside `tmp`";
-        LoadError::unsupported(format!("`{path}` cannot be a file of the bundle"), remedy)
+        LoadError::unsupported(format!("`{}` cannot be a file of the bundle", label(path)), remedy)
     })
 }
 

@@ -1,44 +1,36 @@
 //! Which deploys may use the compiler now.
 
-use std::collections::BTreeSet;
-
-use driftwood_net::KeyedSemaphore;
+use driftwood_net::{Claim, FairQueue, KeyedSemaphore};
 use driftwood_protocol::ModuleHash;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::view::Grant;
 
 /// More than one, so that a module that is slow to compile holds up no other. Few, because each may
 /// take gigabytes.
 const COMPILERS_MAX: usize = 4;
-const COMPILERS_PER_TEAM_MAX: usize = COMPILERS_MAX / 2;
 
 pub(super) struct CompileQueue {
-    compilers: Semaphore,
-    teams: KeyedSemaphore<BTreeSet<String>>,
+    compilers: FairQueue,
+    /// Checks are quick, and are all that most deploys need, so they do not wait for compiles.
+    checkers: FairQueue,
     modules: KeyedSemaphore<ModuleHash>,
 }
 
 impl CompileQueue {
     pub fn new() -> Self {
-        Self {
-            compilers: Semaphore::new(COMPILERS_MAX),
-            teams: KeyedSemaphore::new(COMPILERS_PER_TEAM_MAX),
-            modules: KeyedSemaphore::new(1),
-        }
+        let [compilers, checkers] = [COMPILERS_MAX; 2].map(|it| FairQueue::new(it, it));
+        Self { compilers, checkers, modules: KeyedSemaphore::new(1) }
     }
 
-    /// Waits until one more compiler may run for `app`. All the apps of a limited token count as one.
-    pub async fn admit(
-        &self,
-        grant: &Grant,
-        app: &str,
-    ) -> (OwnedSemaphorePermit, SemaphorePermit<'_>) {
-        let team = if grant.is_limited() { grant.apps.clone() } else { [app.to_owned()].into() };
-        (
-            self.teams.acquire(team).await,
-            self.compilers.acquire().await.expect("it is never closed"),
-        )
+    /// Waits until one more compiler may run for `app`.
+    pub async fn admit(&self, grant: &Grant, app: &str) -> Claim {
+        turn(&self.compilers, grant, app).await
+    }
+
+    /// The same for one that only checks an upload.
+    pub async fn admit_check(&self, grant: &Grant, app: &str) -> Claim {
+        turn(&self.checkers, grant, app).await
     }
 
     /// Waits for other deploys of the same module, which may leave it compiled. However often a
@@ -46,6 +38,18 @@ impl CompileQueue {
     pub async fn lock(&self, module: &ModuleHash) -> OwnedSemaphorePermit {
         self.modules.acquire(module.clone()).await
     }
+}
+
+/// All the apps of a limited token count as one.
+async fn turn(queue: &FairQueue, grant: &Grant, app: &str) -> Claim {
+    let team = if grant.is_limited() {
+        Vec::from_iter(grant.apps.clone()).join(" ")
+    } else {
+        app.to_owned()
+    };
+    let mut claim = queue.claim(&team, 1, false);
+    claim.granted().await;
+    claim
 }
 
 #[cfg(test)]

@@ -8,10 +8,11 @@ use bytes::Bytes;
 use driftwood_checkpoint::Error as StoreError;
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::edition::Edition;
-use driftwood_protocol::overlay::{Overlay, Project, ProjectFiles, Source};
+use driftwood_protocol::overlay::{Overlay, Project, ProjectFiles, Source, check_count};
 use serde::{Deserialize, Serialize};
 
 use super::Api;
+use super::bodies::Room;
 use super::filter::Filtered;
 use crate::cluster::Cluster;
 use crate::view::{AppView, Refusal, RefusalKind, Share};
@@ -19,8 +20,9 @@ use crate::{App, Command, Manifest};
 
 /// Turns Wasm into what executors run. Calls block for seconds. Errors are shown to the author.
 pub trait Compiler: Send + Sync + 'static {
-    /// Refuses a limit on memory that this Wasm would trap short of.
-    fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String>;
+    /// Refuses files that are too many or are no tree, and a limit on memory that this Wasm would trap short of.
+    /// Nothing else looks into an upload until it has passed.
+    fn check(&self, wasm: Bytes, files: ProjectFiles, memory_bytes: u64) -> Result<(), String>;
 
     /// The self-contained module that programs are pinned to, and its name.
     fn prepare(
@@ -30,11 +32,7 @@ pub trait Compiler: Send + Sync + 'static {
     ) -> Result<(ModuleHash, Vec<u8>), String>;
 
     /// Refuses files that cannot be laid over those of a prepared `base`. Returns the names in that one's root.
-    fn check_overlay(
-        &self,
-        base: Option<&Bytes>,
-        files: &ProjectFiles,
-    ) -> Result<BTreeSet<String>, String>;
+    fn check_overlay(&self, base: Bytes, files: ProjectFiles) -> Result<BTreeSet<String>, String>;
 
     /// The machine code for a module. `earlier` is that of the app's last module, or empty, or
     /// corrupt, and may save the work.
@@ -63,20 +61,22 @@ pub(super) struct Canary {
 
 pub(super) async fn deploy(
     Extension(api): Extension<Api>,
+    room: Option<Extension<Room>>,
     Query(Canary { canary }): Query<Canary>,
     body: Bytes,
 ) -> Result<Filtered<AppView>, Refusal> {
     let canary = canary.map(|it| format!("{}%", it.trim_end_matches('%')).parse::<Share>());
     let canary = canary.transpose().map_err(|why| RefusalKind::Invalid.because(why))?;
-    let Upload { manifest, wasm, files } = postcard::from_bytes(&body)
-        .map_err(|error| RefusalKind::Invalid.because(format!("this is not an upload: {error}")))?;
-    drop(body);
-    let manifest: Manifest = manifest.parse()?;
+    let ((manifest, wasm), files) = postcard::take_from_bytes::<(&str, &[u8])>(&body)
+        .map_err(|error| RefusalKind::Invalid.because(not_an_upload(error)))?;
+    let (manifest, wasm, files) =
+        (manifest.parse::<Manifest>()?, body.slice_ref(wasm), body.slice_ref(files));
     // The deploy itself is checked too, but only after a compile.
     let (grant, asked) = (api.handle.grant().clone(), manifest.clone());
     api.handle.read(move |it| it.check_manifest(&grant, &asked)).await??;
     // A separate task keeps its turn and stores the result even if the caller disconnects.
-    let stored = tokio::spawn(store_module(api.clone(), manifest.clone(), wasm, files)).await;
+    let store = store_module(api.clone(), manifest.clone(), wasm, files);
+    let stored = tokio::spawn(async move { (store.await, room).0 }).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
     let name = manifest.name.clone();
@@ -100,18 +100,21 @@ async fn store_module(
     api: Api,
     manifest: Manifest,
     wasm: Bytes,
-    files: ProjectFiles,
+    files: Bytes,
 ) -> Result<ModuleHash, Refusal> {
     let naming = api.handle.read(Cluster::edition).await?;
     let (compiler, all, memory_bytes) = (api.compiler.clone(), wasm.clone(), manifest.memory_bytes);
-    let project = off_thread(move || {
-        compiler.check_memory(&all, memory_bytes)?;
-        let Some(project) = Project::of(&all) else { return Ok(None) };
+    let turn = api.compile_queue.admit_check(api.handle.grant(), &manifest.name).await;
+    let (project, files) = off_thread(move || {
+        let (_turn, files) = (turn, decode_files(&files)?);
+        compiler.check(all.clone(), files.clone(), memory_bytes)?;
+        let Some(project) = Project::of(&all) else { return Ok((None, files)) };
         let own = project.files().map_err(|error| format!("cannot read its files: {error}"))?;
         let shared = project.abridged_source().is_none().then(|| all.slice_ref(project.shared));
-        Ok(Some((shared, project.source(), own)))
-    });
-    let Some((shared, source, mut own)) = project.await? else {
+        Ok((Some((shared, project.source(), own)), files))
+    })
+    .await?;
+    let Some((shared, source, mut own)) = project else {
         let (hash, module) = prepare(&api, &manifest.name, wasm, files, &naming).await?;
         return store_with_code(&api, &manifest.name, hash, module, naming.0).await;
     };
@@ -121,9 +124,13 @@ async fn store_module(
         Some(shared) => {
             let app = &manifest.name;
             let (base, module) = prepare(&api, app, shared, BTreeMap::new(), &naming).await?;
-            let (roots, files) = check_overlay(&api, Some(module.clone()), own).await?;
+            let (compiler, shared, files) = (api.compiler.clone(), module.clone(), own.clone());
+            let turn = api.compile_queue.admit_check(api.handle.grant(), app).await;
+            let roots = off_thread(move || compiler.check_overlay(shared, files)).await?;
+            drop(turn);
             let base = store_with_code(&api, app, base, module, naming.0).await?;
-            encode(&Overlay { base, source, roots, files }, &naming)
+            let (overlay, naming) = (Overlay { base, source, roots, files: own }, naming.clone());
+            off_thread(move || Ok(encode(&overlay, &naming))).await?
         }
     };
     let _turn = api.compile_queue.lock(&name).await;
@@ -144,25 +151,29 @@ async fn overlay_on_current_base(
     let app = manifest.name.clone();
     let current = api.handle.read(move |it| it.sound_app(&app)).await?;
     let current = current.filter(|it| it.module.base().is_some()).ok_or_else(send_all)?;
-    let earlier = api.stores.store.get(&current.module.key()).await.ok();
-    let earlier = earlier.filter(|it| ModuleHash::of(it) == current.module);
-    let earlier = earlier.and_then(|it| Overlay::decode(&it).ok());
-    let earlier = earlier.filter(|it| it.source == source && it.has_room_for(&files));
-    let (earlier, (_, files)) =
-        (earlier.ok_or_else(send_all)?, check_overlay(api, None, files).await?);
-    let (stored, module) = encode(&Overlay { files, ..earlier }, naming);
+    let earlier = api.stores.store.get(&current.module.key()).await.map_err(|_| send_all())?;
+    let (name, naming) = (current.module.clone(), naming.clone());
+    let overlay = off_thread(move || {
+        let earlier = Overlay::decode(&earlier).ok().filter(|_| ModuleHash::of(&earlier) == name);
+        let earlier = earlier.filter(|it| it.source == source && it.has_room_for(&files));
+        Ok(earlier.map(|earlier| encode(&Overlay { files, ..earlier }, &naming)))
+    });
+    let (stored, module) = overlay.await?.ok_or_else(send_all)?;
     // A deploy that changes nothing is there to repair the store's copies.
     let is_a_change = App { manifest, module: module.clone() } != current;
     is_a_change.then_some((stored, module)).ok_or_else(send_all)
 }
 
-async fn check_overlay(
-    api: &Api,
-    base: Option<Bytes>,
-    files: ProjectFiles,
-) -> Result<(BTreeSet<String>, ProjectFiles), Refusal> {
-    let compiler = api.compiler.clone();
-    off_thread(move || Ok((compiler.check_overlay(base.as_ref(), &files)?, files))).await
+/// Those of an [`Upload`]. They stay in its bytes.
+fn decode_files(encoded: &Bytes) -> Result<ProjectFiles, String> {
+    check_count(encoded)?;
+    let files: BTreeMap<&str, &[u8]> = postcard::from_bytes(encoded).map_err(not_an_upload)?;
+    Ok(files.into_iter().map(|(path, it)| (path.to_owned(), encoded.slice_ref(it))).collect())
+}
+
+#[expect(clippy::needless_pass_by_value, reason = "it is given to `map_err`")]
+fn not_an_upload(error: postcard::Error) -> String {
+    format!("this is not an upload: {error}")
 }
 
 fn encode(overlay: &Overlay, (edition, in_use): &Naming) -> (Bytes, ModuleHash) {

@@ -12,7 +12,7 @@ use http::{Method, request::Parts};
 use tokio::time::{Instant, timeout};
 
 use super::transport::Broken;
-use super::{Api, CALL_HEADER, READS_HEADER, STAMP_HEADER, UPLOAD_BYTES_MAX};
+use super::{Api, CALL_HEADER, READS_HEADER, STAMP_HEADER, bodies};
 use crate::Leadership;
 use crate::view::{Refusal, RefusalKind};
 
@@ -23,15 +23,19 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 pub(super) async fn to_leader(
     State(api): State<Api>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
+    let token = api.access.admit(&request)?.unwrap_or_default();
+    let (room, limit) = (api.bodies.admit(&token, &request), bodies::limit_of(&request));
+    let room = room.await?;
+    request.extensions_mut().insert(room.clone());
     let mut leadership = api.handle.leadership();
     if matches!(*leadership.borrow(), Leadership::Leading(_)) {
         return Ok(next.run(request).await);
     }
     let (head, body) = request.into_parts();
-    let body = to_bytes(body, UPLOAD_BYTES_MAX).await;
+    let body = to_bytes(body, limit).await;
     let body = body.map_err(|error| RefusalKind::Invalid.because(error.to_string()))?;
 
     let deadline = Instant::now() + ELECTION_WAIT;

@@ -5,6 +5,7 @@
 
 mod access;
 mod backups;
+mod bodies;
 mod client;
 mod compile_queue;
 mod dashboard;
@@ -76,6 +77,7 @@ struct Api {
     store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
     compile_queue: Arc<CompileQueue>,
+    bodies: bodies::Bodies,
     /// For the answers of `trace`.
     traces: FairQueue,
     uploads: Arc<restores::Uploads>,
@@ -100,7 +102,8 @@ pub fn router(
         store_health,
         compiler,
         compile_queue: Arc::new(CompileQueue::new()),
-        traces: FairQueue::new(turns::ANSWERS_BYTES_MAX),
+        bodies: bodies::Bodies::new(),
+        traces: FairQueue::new(turns::ANSWERS_BYTES_MAX, turns::ANSWERS_AT_ONCE),
         uploads: Arc::default(),
         transport: Transport::new(tls).with_node_key(node_key),
         access: access.clone(),

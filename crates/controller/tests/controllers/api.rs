@@ -34,8 +34,13 @@ use crate::rig::{Rig, Running, until};
 pub struct Counting(pub AtomicUsize);
 
 impl Compiler for Counting {
-    fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String> {
-        if wasm == b"narrow" && limit_bytes > 2 << 30 { Err("too much".into()) } else { Ok(()) }
+    fn check(
+        &self,
+        wasm: Bytes,
+        _: BTreeMap<String, Bytes>,
+        limit_bytes: u64,
+    ) -> Result<(), String> {
+        if wasm == "narrow" && limit_bytes > 2 << 30 { Err("too much".into()) } else { Ok(()) }
     }
 
     fn prepare(
@@ -49,8 +54,8 @@ impl Compiler for Counting {
 
     fn check_overlay(
         &self,
-        _: Option<&Bytes>,
-        _: &BTreeMap<String, Bytes>,
+        _: Bytes,
+        _: BTreeMap<String, Bytes>,
     ) -> Result<std::collections::BTreeSet<String>, String> {
         Ok(["lib".into()].into())
     }

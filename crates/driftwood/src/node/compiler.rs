@@ -42,8 +42,15 @@ pub(super) struct Compiler {
 }
 
 impl api::Compiler for Compiler {
-    fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String> {
-        if crate::project::is_beyond_its_engine(limit_bytes, || wasm) {
+    fn check(
+        &self,
+        wasm: Bytes,
+        files: BTreeMap<String, Bytes>,
+        memory_bytes: u64,
+    ) -> Result<(), String> {
+        let roots = releasing_memory(|| self.confined.check_upload(wasm, files));
+        let roots = roots.map_err(|error| error.to_string())?;
+        if crate::project::is_beyond_its_engine(memory_bytes, |name| roots.contains(name)) {
             return Err("TypeScript cannot use more than 2 GiB, so lower `memory`".into());
         }
         Ok(())
@@ -61,10 +68,11 @@ impl api::Compiler for Compiler {
 
     fn check_overlay(
         &self,
-        base: Option<&Bytes>,
-        files: &BTreeMap<String, Bytes>,
+        base: Bytes,
+        files: BTreeMap<String, Bytes>,
     ) -> Result<BTreeSet<String>, String> {
-        driftwood_runtime::check_overlay(base, files).map_err(|error| error.to_string())
+        releasing_memory(|| self.confined.check_overlay(base, files))
+            .map_err(|error| error.to_string())
     }
 
     fn compile(&self, module: &[u8], earlier: &[u8]) -> Result<Vec<u8>, String> {

@@ -113,19 +113,20 @@ pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
         .with_context(|| format!("cannot read {}", manifest.module.display()))
         .help("`driftwood build` makes it; `module` is relative to the manifest")?;
     // A module may have been moved away from its source.
-    if is_beyond_its_engine(manifest.memory_bytes, || {
-        fs::read(&manifest.module).unwrap_or_default()
-    }) {
+    // One that cannot be read is refused later.
+    let has_file = |name: &str| {
+        let files = attached_files(&fs::read(&manifest.module).unwrap_or_default());
+        files.is_ok_and(|files| BTreeMap::from(files).contains_key(name))
+    };
+    if is_beyond_its_engine(manifest.memory_bytes, has_file) {
         check_javascript_memory(path, &manifest)?;
     }
     Ok((text, manifest))
 }
 
-/// Whether a module is JavaScript that cannot use so much. One that cannot be read is refused later.
-pub fn is_beyond_its_engine<W: AsRef<[u8]>>(memory_bytes: u64, wasm: impl FnOnce() -> W) -> bool {
-    memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES
-        && attached_files(wasm().as_ref())
-            .is_ok_and(|files| BTreeMap::from(files).contains_key(SCRIPT))
+/// Whether a module is JavaScript that cannot use so much.
+pub fn is_beyond_its_engine(memory_bytes: u64, has_file: impl FnOnce(&str) -> bool) -> bool {
+    memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES && has_file(SCRIPT)
 }
 
 fn check_javascript_memory(path: &Path, manifest: &Manifest) -> anyhow::Result<()> {

@@ -26,6 +26,8 @@ use crate::supervisor::TICK;
 
 const MEMORY_PER_QUEUE: u64 = 4;
 const QUEUE_BYTES_MIN: u64 = 64 << 20;
+/// Each takes a core, however small it is.
+const AT_ONCE: usize = 8;
 /// How much larger a heap usually is than its layers.
 const COMPRESSION: u64 = 3;
 /// A program may have displaced the checkpoints that an order names, once that has waited so long.
@@ -54,7 +56,7 @@ impl Replays {
         let bytes =
             (ports.platform.memory().capacity_bytes / MEMORY_PER_QUEUE).max(QUEUE_BYTES_MIN);
         let (queue, readings) =
-            (FairQueue::new(narrow(bytes)), Readings::new(ports.restorer.clone()));
+            (FairQueue::new(narrow(bytes), AT_ONCE), Readings::new(ports.restorer.clone()));
         Self { ports, queue, readings, ordered: BTreeMap::new() }
     }
 

@@ -35,6 +35,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// What the leader may hold of answers that take more than one piece, from then until they have been sent.
 pub const ANSWERS_BYTES_MAX: usize = 512 << 20;
+/// Each takes a core while it is masked.
+pub const ANSWERS_AT_ONCE: usize = 8;
 /// JSON spends six bytes on a control character, a turn has its input and output twice, and masking needs copies.
 const HELD_PER_BYTE: usize = 16;
 /// An anchor that is cut off may go on sending a secret, and clocks differ.

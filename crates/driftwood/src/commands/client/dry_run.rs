@@ -115,7 +115,7 @@ impl Report {
             let whose = if is_of_all && !line.is_empty() { String::new() } else { listed(&names) };
             let gap = if line.is_empty() || whose.is_empty() { "" } else { "; in " };
             // The names come from programs.
-            let line = line.replace(|it: char| it.is_control() && it != '\n', " ");
+            let line = driftwood_protocol::text::quotation(&line);
             _ = writeln!(text, "{heading:<12}  {line}{gap}{whose}");
         }
         let variables = self.undecided.iter().map(|(name, why)| {
