@@ -31,6 +31,7 @@ public final class Main {
     private static final int SILENT_SECONDS_MAX = 15;
 
     public static void main(String[] args) {
+        DialsOnlyMetadata.install();
         MetadataDrivers.registerBookieDriver("zk", PatientDriver.class, true);
         List<String> companion = List.of(args).subList(1, args.length);
         if (!companion.isEmpty()) {
