@@ -35,6 +35,10 @@ func main() {
 	http.HandleFunc("/obey", obeyParent)
 	http.HandleFunc("/.driftwood/state", serveState)
 	http.HandleFunc("/alias", serveState)
+	http.HandleFunc("/rewrite", func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = r.URL.RawQuery
+		http.DefaultServeMux.ServeHTTP(w, r)
+	})
 	log.Fatal(http.Serve(listener, nil))
 }
 

@@ -267,6 +267,20 @@ fn a_roll_loses_only_three_programs_to_code_that_fails_at_its_first_answer() -> 
 }
 
 #[test]
+fn a_program_that_rewrites_paths_lets_no_user_replace_its_state() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let url = program.urls["anchor-0"].trim_start_matches("ws://").trim_end_matches('/');
+    let (host, path) = url.split_once('/').context("no path")?;
+    let (mut socket, mut response) = (TcpStream::connect(host)?, String::new());
+    let head = format!("PUT /{path}/rewrite?/.driftwood/state HTTP/1.1\r\nHost: {host}");
+    write!(socket, "{head}\r\nDriftwood-State: 1\r\nContent-Length: 3\r\n\r\n41\n")?;
+    socket.read_to_string(&mut response)?;
+    assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1", "{response}");
+    Ok(())
+}
+
+#[test]
 fn no_user_can_ask_for_a_programs_state() -> Result<()> {
     let cluster = cluster("")?;
     let url = &cluster.start("probe", "a", &[])?.urls["anchor-0"];

@@ -36,6 +36,8 @@ impl Call {
     ) -> Self {
         let mut head = format!("{method} {STATE_PATH} HTTP/1.1\r\nHost: localhost\r\n");
         head.extend(plan.map(|plan| format!("{PLAN_HEADER}: {plan}\r\n")));
+        // No user can send this, so a handler can tell our request from one whose path the program has rewritten.
+        head += &format!("{STATE_HEADER}: 1\r\n");
         head.extend(recorder.is_paused.then(|| format!("{PAUSED_HEADER}: 1\r\n")));
         head.extend(body.map(|body| format!("Content-Length: {}\r\n", body.len())));
         head += "Connection: close\r\n\r\n";
