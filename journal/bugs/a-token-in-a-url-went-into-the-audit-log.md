@@ -14,3 +14,4 @@
 A text with no token stays as it was sent. The tests are `a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log` and `the_clusters_own_token_stays_out_of_the_audit_log`.
 
 A token of under 12 bytes is not hidden. Were it `token`, every entry about `/v1/*s` would give it away. The manual's has 32.
+It [now is](a-short-token-or-a-flood-spoilt-the-audit-log.md), where it stands alone.

@@ -18,18 +18,39 @@ use crate::view::{Refusal, RefusalKind};
 pub const ISSUED_PREFIX: &str = "dw_";
 /// The hexadecimal digits of a token's id, which an underscore and its secret follow.
 const ID_DIGITS: usize = 16;
-/// A shorter token may be a word of a route, and the gap where that was hidden would give it away.
+/// A shorter token may be part of any word, and the gap where that was hidden would give it away.
 const HIDDEN_BYTES_MIN: usize = 12;
 
 /// Hides the cluster's token in `text`, and all but the id of each issued one, however a URL encodes them.
 pub fn without_tokens(text: &str, Secret(cluster_token): &Secret) -> String {
     let decoded = percent_decode_str(text).decode_utf8_lossy();
     let mut hidden = without_issued_tokens(&decoded);
-    if cluster_token.len() >= HIDDEN_BYTES_MIN {
-        hidden = hidden.replace(&*percent_decode_str(cluster_token).decode_utf8_lossy(), "*");
-        hidden = hidden.replace(cluster_token, "*");
+    for token in [&*percent_decode_str(cluster_token).decode_utf8_lossy(), cluster_token] {
+        hidden = match token.len() {
+            0 => hidden,
+            HIDDEN_BYTES_MIN.. => hidden.replace(token, "*"),
+            _ => without_value(&hidden, token),
+        };
     }
     if hidden == decoded { text.to_owned() } else { hidden }
+}
+
+/// Hides `token` where it is all that a caller has put in some place of a URL, or that a refusal quotes.
+fn without_value(text: &str, token: &str) -> String {
+    let (mut hidden, mut copied) = (String::new(), 0);
+    for (at, _) in text.match_indices(token) {
+        let (before, after) = (&text[..at], &text[at + token.len()..]);
+        let is_ours = before.ends_with("/v1/") || text[..at + token.len()].ends_with(" /v1");
+        let begins = before.is_empty() || before.ends_with(['/', '?', '&', '=', '`', '"']);
+        if begins
+            && !is_ours
+            && (after.is_empty() || after.starts_with(['/', '?', '&', '=', '`', '"']))
+        {
+            hidden.extend([&text[copied..at], "*"]);
+            copied = at + token.len();
+        }
+    }
+    hidden + &text[copied..]
 }
 
 fn without_issued_tokens(text: &str) -> String {
@@ -184,4 +205,20 @@ fn bearer<B>(request: &Request<B>) -> Option<&[u8]> {
 /// Digests are compared, so that the time taken says nothing about the token.
 fn shows<B>(request: &Request<B>, token: &Secret) -> bool {
     bearer(request).is_some_and(|shown| Sha256::digest(shown) == Sha256::digest(&token.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_token_is_hidden_where_a_caller_has_put_it_and_not_in_our_own_words() {
+        let hidden = |text, token: &str| without_tokens(text, &Secret(token.into()));
+        assert_eq!(
+            hidden("DELETE /v1/tokens/tokens?t=tok%65ns", "tokens"),
+            "DELETE /v1/tokens/*?t=*"
+        );
+        assert_eq!(hidden("there is no token `token`", "token"), "there is no token `*`");
+        assert_eq!(hidden("hunter2", "hunter2"), "*");
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use driftwood_protocol::share::share_of;
+
 use crate::cluster::unsaved::Unsaved;
 use crate::records::{Key, Receipt};
 use crate::view::{AuditEntry, PAGE_MAX};
@@ -75,18 +77,36 @@ impl AuditLog {
         if ring == Ring::Readings && latest.iter().any(is_repeat) {
             return;
         }
-        let has_room = (1..PAGE_ENTRIES).contains(&latest.len());
-        page = turn(page, (latest.len() >= PAGE_ENTRIES).into());
+        if latest.len() >= PAGE_ENTRIES {
+            page = self.make_room_after(page);
+        }
         entry.serial = self.last_serial() + 1;
         let AuditEntry { serial, token, call, subject, refusal, .. } = &entry;
         tracing::info!(serial, token, call, subject, refusal, "audit");
         self.newest.insert(ring as u32, (entry.serial, page));
         self.unsaved.insert(entry.serial, page);
-        match has_room {
-            true => self.pages.entry(page).or_default().push(entry),
-            false => _ = self.pages.insert(page, vec![entry]),
-        }
+        self.pages.entry(page).or_default().push(entry);
         unsaved.urgently(Key::Calls(page));
+    }
+
+    /// Returns the next page, without its old entries. A token that has over its share of the ring gives up only its
+    /// own, so that no flood hides what others have done.
+    fn make_room_after(&mut self, page: u32) -> u32 {
+        let (first, mut counts) = (page / RING_PAGES * RING_PAGES, BTreeMap::<_, usize>::new());
+        let entries = self.pages.range(first..first + RING_PAGES).flat_map(|it| it.1);
+        entries.for_each(|it| *counts.entry(&it.token).or_default() += 1);
+        let share = share_of(RING_PAGES as usize * PAGE_ENTRIES, 0);
+        let greedy = counts.into_iter().find(|it| it.1 > share).map(|it| it.0.clone());
+        let stays = |it: &AuditEntry| greedy.as_ref().is_some_and(|token| *token != it.token);
+        let has_room = |page: &u32| {
+            self.pages
+                .get(page)
+                .is_none_or(|it| it.iter().filter(|it| stays(it)).count() < PAGE_ENTRIES)
+        };
+        let next = (1..RING_PAGES).map(|by| turn(page, by)).find(has_room);
+        let next = next.expect("that token's entries are on most pages");
+        self.pages.entry(next).or_default().retain(stays);
+        next
     }
 
     /// The first of the saved entries that follow this serial.
@@ -114,6 +134,20 @@ mod tests {
     fn change(log: &mut AuditLog, ring: Ring) {
         let mut unsaved = Unsaved::new(Default::default(), Duration::ZERO);
         log.append(ring, entry(0), &mut unsaved);
+    }
+
+    #[test]
+    fn a_flood_of_one_tokens_calls_leaves_the_newest_quarter_of_the_others() {
+        let (mut log, all) = (AuditLog::default(), RING_PAGES as usize * PAGE_ENTRIES);
+        let mut unsaved = Unsaved::new(Default::default(), Duration::ZERO);
+        for token in ["cluster", "flood", "flood"].into_iter().flat_map(|it| vec![it; all]) {
+            log.append(Ring::Denials, AuditEntry { token: token.into(), ..entry(0) }, &mut unsaved);
+        }
+        let kept = Vec::from_iter(log.pages.values().flatten().filter(|it| it.token == "cluster"));
+        assert!(
+            kept.len() >= all / 4 - PAGE_ENTRIES && kept.iter().any(|it| it.serial == all as u64)
+        );
+        assert!(log.pages.values().map(Vec::len).sum::<usize>() <= all);
     }
 
     #[test]
