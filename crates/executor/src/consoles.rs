@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_net::Claim;
 use driftwood_protocol::Offset;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Assignment, Incarnation, Report};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
 use tokio::time::timeout;
 
 use crate::restore::Restorer;
@@ -39,8 +40,9 @@ impl Consoles {
         request: u64,
         past: Assignment,
         from: Offset,
+        claim: Claim,
     ) -> impl Future<Output = Option<Report>> + use<> {
-        let rebuild = self.rebuild(past);
+        let rebuild = self.rebuild(past, Some(claim));
         async move {
             let excerpt = timeout(READ_TIMEOUT, rebuild?).await.ok()??.since(from);
             Some(Report::Console { request, excerpt })
@@ -50,7 +52,7 @@ impl Consoles {
     /// Stores the last output of a program that has ended.
     pub fn save(&mut self, past: Assignment) -> impl Future<Output = Option<Report>> + use<> {
         let (layers, spec, epoch) = (self.restorer.layers.clone(), past.spec.clone(), past.epoch);
-        let rebuild = self.rebuild(past);
+        let rebuild = self.rebuild(past, None);
         async move {
             if let Some(excerpt) = timeout(REBUILD_TIMEOUT, rebuild?).await.ok()? {
                 timeout(WRITE_TIMEOUT, layers.save_console(&spec, epoch, excerpt)).await.ok()?;
@@ -59,14 +61,19 @@ impl Consoles {
         }
     }
 
-    fn rebuild(&mut self, past: Assignment) -> Option<Shared<Rebuild>> {
+    /// The leader limits those that it asks for itself.
+    fn rebuild(&mut self, past: Assignment, mut claim: Option<Claim>) -> Option<Shared<Rebuild>> {
         let (id, restorer) = (past.incarnation(), self.restorer.clone());
         self.under_way.retain(|_, it| it.upgrade().is_some());
         let earlier = self.under_way.get(&id).and_then(WeakShared::upgrade);
         if earlier.is_some() || self.under_way.len() >= REBUILDS_MAX {
             return earlier;
         }
-        let rebuild = async move { restorer.console(&past).await }.boxed().shared();
+        let rebuild = async move {
+            OptionFuture::from(claim.as_mut().map(Claim::granted)).await;
+            restorer.console(&past).await
+        };
+        let rebuild = rebuild.boxed().shared();
         self.under_way.insert(id, rebuild.downgrade()?);
         Some(rebuild)
     }

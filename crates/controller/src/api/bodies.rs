@@ -1,11 +1,12 @@
-//! Bounds the memory that requests' bodies take in one controller, and shares it between tokens.
+//! Bounds the memory that requests' bodies, and the leader's answers, take in one controller, and shares it between tokens.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::HttpBody;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
 use driftwood_net::{Claim, FairQueue};
+use futures::FutureExt;
 use tokio::time::timeout;
 
 use super::UPLOAD_BYTES_MAX;
@@ -47,14 +48,26 @@ impl Bodies {
         let mut claim = (bytes > SMALL_BYTES).then(|| self.0.claim(token, COPIES * bytes, false));
         async move {
             if let Some(claim) = &mut claim {
-                timeout(WAIT_MAX, claim.granted()).await.map_err(|_| {
-                    let why = "the controller has no room for another large request of this token";
-                    Overloaded.because(why).help("try again once its uploads have ended")
-                })?;
+                timeout(WAIT_MAX, claim.granted()).await.map_err(|_| no_room())?;
             }
             Ok(Room { _claim: claim.map(Arc::new) })
         }
     }
+
+    /// An answer of the leader's, which the caller may be slow to take. It is here already, and so cannot wait.
+    pub fn pass_on(&self, token: &str, answer: Bytes) -> Result<Body, Refusal> {
+        if answer.len() <= SMALL_BYTES {
+            return Ok(answer.into());
+        }
+        let mut claim = self.0.claim(token, answer.len(), false);
+        claim.granted().now_or_never().ok_or_else(no_room)?;
+        Ok(holding(answer, claim))
+    }
+}
+
+fn no_room() -> Refusal {
+    let why = "the controller has no room for another large request of this token";
+    Overloaded.because(why).help("try again once its others have ended")
 }
 
 /// The most that its body may have.
@@ -67,10 +80,24 @@ pub fn limit_of(request: &Request) -> usize {
     }
 }
 
+/// A body that keeps `held` until it has been sent, or given up.
+pub fn holding(body: Bytes, held: impl Send + 'static) -> Body {
+    Bytes::from_owner(Holding { body, _held: held }).into()
+}
+
+struct Holding<T> {
+    body: Bytes,
+    _held: T,
+}
+
+impl<T> AsRef<[u8]> for Holding<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use axum::body::Body;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use axum::body::{Bytes, to_bytes};
+use axum::body::to_bytes;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use driftwood_protocol::control::{Assignment, Outcome, Vitals};
@@ -17,6 +17,7 @@ use http::header::CONTENT_TYPE;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
+use super::bodies::holding;
 use crate::backup::{Catalog, Page};
 use crate::view::{
     AppView, AuditEntry, Capacity, Event, Forked, Grant, Inspection, IssuedToken, KeyView,
@@ -66,18 +67,7 @@ pub async fn off_thread<T: Filter + Serialize>(
     let (response, held) = spawn_blocking(make).await.expect("making an answer has panicked");
     let (head, body) = response.into_parts();
     let body = to_bytes(body, usize::MAX).await.expect("it is in memory");
-    Response::from_parts(head, Bytes::from_owner(Holding { body, _held: held }).into())
-}
-
-struct Holding<T> {
-    body: Bytes,
-    _held: T,
-}
-
-impl<T> AsRef<[u8]> for Holding<T> {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
+    Response::from_parts(head, holding(body, held))
 }
 
 pub trait Filter {

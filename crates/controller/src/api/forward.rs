@@ -52,6 +52,11 @@ pub(super) async fn to_leader(
                 let broken = tokio::select! {
                     biased;
                     answer = api.transport.exchange_while_alive(&api_url, copy(&head, &body, &api_url)?) => match answer {
+                        // Any other call has had its effect, and must not be refused.
+                        Ok(response) if head.method == Method::GET => {
+                            let (head, answer) = response.into_parts();
+                            return Ok(Response::from_parts(head, api.bodies.pass_on(&token, answer)?));
+                        }
                         Ok(response) => return Ok(response.map(Body::from)),
                         Err(broken) => broken,
                     },

@@ -8,7 +8,7 @@ use std::ops::Range;
 use memchr::memmem;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{SECRET_BYTES_MIN, Spans};
+use super::{ESCAPES_MAX, SECRET_BYTES_MIN, Spans};
 
 /// Keeps apart what does not belong together. No secret has it.
 const BREAK: u8 = 1;
@@ -197,17 +197,22 @@ fn escape(bytes: &[u8]) -> Option<(Meant, usize)> {
     match bytes {
         [b'%', ..] => byte(1..3),
         [b'\\', b'x', ..] => byte(2..4),
-        [b'\\', b'u', rest @ ..] => {
+        [b'\\', b'u', ..] => {
             let unit = |digits| u16::try_from(number(digits, 16)?).ok();
-            let second = unit(8..12).filter(|_| rest[4..].starts_with(b"\\u"));
-            let character =
-                char::decode_utf16([unit(2..6)?].into_iter().chain(second)).next()?.ok()?;
-            Some((Meant::Character(character), 6 * character.len_utf16()))
+            let first = unit(2..6)?;
+            // The second half of a pair has as many backslashes as the first had.
+            let next =
+                6 + bytes[6..].iter().take(1 << ESCAPES_MAX).take_while(|it| **it == b'\\').count();
+            let second = unit(next + 1..next + 5).filter(|_| bytes[next] == b'u');
+            let character = char::decode_utf16([first].into_iter().chain(second)).next()?.ok()?;
+            Some((
+                Meant::Character(character),
+                if character.len_utf16() == 1 { 6 } else { next + 5 },
+            ))
         }
         [b'\\', b'n', ..] => Some((Meant::Byte(b'\n'), 2)),
         [b'\\', b'r', ..] => Some((Meant::Byte(b'\r'), 2)),
         [b'\\', b't', ..] => Some((Meant::Byte(b'\t'), 2)),
-        [b'\\', itself, ..] if itself.is_ascii_punctuation() => Some((Meant::Byte(*itself), 2)),
         [b'&', b'#', first, ..] => {
             let end = bytes.iter().take(10).position(|it| *it == b';')?;
             let code = if b"xX".contains(first) { number(3..end, 16) } else { number(2..end, 10) };
@@ -236,7 +241,7 @@ fn hex_digit(byte: u8) -> Option<u8> {
     char::from(byte).to_digit(16)?.try_into().ok()
 }
 
-/// Decodes each run of digits that could hold a secret. A run goes on over line breaks.
+/// Decodes each run of digits that could hold a secret. A run goes on over line breaks and backslashes.
 fn digits(
     bytes: &[u8],
     (bits_each, value): (usize, impl Fn(u8) -> Option<u8>),
@@ -244,7 +249,7 @@ fn digits(
     mut give: impl FnMut(u8, Range<usize>),
 ) {
     let mut start = 0;
-    for run in bytes.split(|it| value(*it).is_none() && !matches!(it, b'\r' | b'\n')) {
+    for run in bytes.split(|it| value(*it).is_none() && !matches!(it, b'\r' | b'\n' | b'\\')) {
         if run.len() * bits_each >= 8 * SECRET_BYTES_MIN {
             let (mut bits, mut count, mut previous) = (0_usize, 0, start);
             let values = (start..).zip(run).filter_map(|(at, it)| Some((at, value(*it)?)));

@@ -151,7 +151,7 @@ impl Mask {
         let goes_on = |it: &&u8| !matches!(it, b'\r' | b'\n') && (self.has_spaces || **it != b' ');
         let first = bytes.iter().take(self.reach_bytes).take_while(goes_on).count();
         let last = bytes.iter().rev().take(self.reach_bytes).take_while(goes_on).count();
-        let begins_event = [&b"data:"[..], b"event:", b"id:", b"retry:", b": "];
+        let begins_event = [&b"data:"[..], b"event:", b"id:", b"retry:"];
         let at_start = cut.at_start && !begins_event.iter().any(|it| bytes.starts_with(it));
         let edges =
             [at_start.then_some(0..first), cut.at_end.then(|| bytes.len() - last..bytes.len())];

@@ -29,9 +29,10 @@ struct Hasher {
 
 impl Hasher {
     /// Returns whether the byte counts. Lines are wrapped, UTF-16 adds zeros, and forms spell a space as `+`.
+    /// Strings put any number of backslashes before a quote or a slash.
     fn push(&mut self, byte: u8) -> bool {
         let byte = match byte {
-            0 | b'\r' | b'\n' => return false,
+            0 | b'\r' | b'\n' | b'\\' => return false,
             b'+' => b' ',
             _ => byte.to_ascii_lowercase(),
         };

@@ -120,8 +120,9 @@ fn a_secret_is_masked_however_it_is_encoded_and_split() {
         if rng.random() {
             let padding = "k".repeat(rng.random_range(0..3));
             text = DIGITS.choose(rng).unwrap()(&(padding + &escapes.remove(0)(&text)));
-            // The padding, and `=`, take at most so many bytes once they are escaped.
-            slack = 4 + 2 * 6 + 12;
+            // The padding's digits, `=` and line breaks tell nothing, and may stay.
+            let harmless = format!("/////={}=", "\r\n".repeat(text.matches('\n').count()));
+            slack = escapes[0](&harmless).len();
         }
         let text = escapes.iter().fold(text, |text, escape| escape(&text));
         let whole = format!("{before}{text} is wrong");

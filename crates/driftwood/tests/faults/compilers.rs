@@ -54,6 +54,16 @@ fn stop_compiler(parent: i32) -> Result<i32> {
 }
 
 #[test]
+fn an_upload_with_an_absurd_path_is_refused() -> Result<()> {
+    let cluster = cluster().executors(1).up()?;
+    let files = [("a/".repeat(100_000) + "file", "x".into())].into();
+    let section = driftwood_protocol::overlay::project_section(&files);
+    let error = refusal(&cluster, &[wat::parse_str(TINY)?, section].concat());
+    assert!(error.contains("the path `a/a/") && error.len() < 2_000, "{error:.300}");
+    Ok(())
+}
+
+#[test]
 fn a_module_that_exhausts_the_compilers_stack_or_memory_is_refused_and_the_controller_lives()
 -> Result<()> {
     let cluster = cluster().executors(1).set("DRIFTWOOD_COMPILE_MEMORY_MIB", "128").up()?;

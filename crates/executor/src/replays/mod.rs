@@ -1,4 +1,4 @@
-//! The one queue for every replay that a token can ask for: traces, reviews for forks and rewinds, and dry runs.
+//! The one queue for every replay that a token can ask for: traces, reviews for forks and rewinds, dry runs and consoles.
 //!
 //! Each has a copy of a program in memory. Together they get a quarter of the executor's, which apps
 //! [share](FairQueue). Nothing goes on for long once the leader has stopped asking for it.
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::{Claim, FairQueue};
-use driftwood_protocol::control::Report;
+use driftwood_protocol::control::{Assignment, Report};
 use driftwood_protocol::dry_run::DryRun;
 use driftwood_protocol::past::Past;
 use driftwood_protocol::rewind::{NotFound, Purpose, Review};
@@ -100,6 +100,11 @@ impl Replays {
             });
             Report::Reviewed(question, found)
         });
+    }
+
+    /// That is brief, and its caller is not kept waiting for long.
+    pub fn claim_for_console(&self, Assignment { spec, history, .. }: &Assignment) -> Claim {
+        self.queue.claim(&spec.app, bytes_of_copy(spec, 0, [&history.latest]), true)
     }
 
     fn run<F: Future<Output = Report> + Send>(

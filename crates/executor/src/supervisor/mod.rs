@@ -164,7 +164,8 @@ impl Supervisor {
             Order::Release(id) => self.post_to(id, Mail::Release),
             Order::PutAway(id, checkpoint) => self.post_to(id, Mail::PutAway(checkpoint)),
             Order::ReadStoredConsole(request, past, from) => {
-                let read = self.consoles.read(request, past, from);
+                let claim = self.replays.claim_for_console(&past);
+                let read = self.consoles.read(request, past, from, claim);
                 self.run_errand(read);
             }
             Order::SaveConsole(past) => {
