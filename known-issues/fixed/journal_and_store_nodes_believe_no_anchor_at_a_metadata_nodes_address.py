@@ -12,7 +12,6 @@ import socket
 import ssl
 
 import psutil
-
 from support.cluster import Cluster
 from support.verdict import broken, held, unsure
 from support.waiting import until
