@@ -28,3 +28,12 @@ Nor would it have mended the second case, where the replay needs all that the ru
 **Tests.** `a_replay_has_native_stack_for_a_run_whose_first_host_call_was_deep`, and `a_replay_has_native_stack_for_a_run_that_came_to_its_very_edge`, which searches for the deepest run that fits.
 
 **What is left.** Frames may be larger on another kind of processor. A capture in the middle of a replay is not journaled, so a run that follows one has only the rule of 1 MiB until its own first capture.
+
+## The third fix: a capture in the middle of a replay
+
+It was made to show with a guest that is captured 40 frames down in a replay, replays one more chunk, goes live, and recurses to the very edge. A replay of the whole journal overflowed.
+A program that has been unwound in a replay, for a capture or by the rule of 1 MiB, now empties its stack once more as it goes live. That is journaled like any other, so no format changes, and no replay does.
+
+**Test.** `a_replay_has_native_stack_for_a_run_that_followed_a_capture_in_the_middle_of_a_replay`.
+
+**Cost.** One unwinding at the start of such a run. Frames that are larger on another kind of processor remain: there was no second kind to try, and Wasmtime cannot give a replay more stack than a run.
