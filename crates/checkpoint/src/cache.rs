@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_encryption::{Keys, ciphertext_bytes};
 use driftwood_image::{Corrupt, Source};
-use driftwood_protocol::KeyId;
 use driftwood_protocol::disk_room::{Space, Use};
+use driftwood_protocol::{KeyId, Layer};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, oneshot};
 
@@ -78,6 +78,8 @@ struct Local {
     /// No file is plain, or under a data key before this one.
     oldest_key: AtomicU64,
     renewing: Mutex<Option<String>>,
+    /// The key whose plain file may be opened, since the store has just been found to lack a good copy.
+    last_copy: Mutex<Option<String>>,
     inventory: Mutex<Inventory>,
     /// Keys whose files could not be read, or were found at the start, perhaps after a power cut.
     doubtful: Mutex<BTreeSet<String>>,
@@ -106,6 +108,7 @@ impl Cache {
             keys: store.keys().clone(),
             oldest_key: AtomicU64::new(0),
             renewing: Mutex::default(),
+            last_copy: Mutex::default(),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
             doubtful: Mutex::default(),
             discarded: Mutex::default(),
@@ -231,11 +234,8 @@ impl Cache {
             if wanted > self.oldest_key() {
                 let mut are_all_new = true;
                 for key in self.keys() {
-                    let key_lock = local.lock_key(&key).await;
-                    let renew = move |local: &Local, key: &str| local.renew(key, wanted, key_lock);
-                    *local.renewing.lock() = Some(key.clone());
-                    are_all_new &= local.on_disk(&key, renew).await;
-                    *local.renewing.lock() = None;
+                    are_all_new &= local.renew_in_turn(&key, wanted).await
+                        || self.replace_plain(local, &key, wanted).await;
                 }
                 match are_all_new {
                     true => local.oldest_key.store(wanted.0, Ordering::Relaxed),
@@ -243,6 +243,31 @@ impl Cache {
                 }
             }
             tokio::time::sleep(PROBE_EVERY).await;
+        }
+    }
+
+    /// Writes the store's copy over what may be a plain layer, which anybody could have made. Only if the store has
+    /// none is that believed. Returns whether the file is now encrypted.
+    async fn replace_plain(&self, local: &Arc<Local>, key: &str, wanted: KeyId) -> bool {
+        if !Layer::is_untagged_key(key) {
+            return false;
+        }
+        match self.store.get(key).await {
+            Ok(object) => {
+                let key_lock = local.lock_key(key).await;
+                let write = move |local: &Local, key: &str| {
+                    let is_kept = local.inventory.lock().contains(key);
+                    !is_kept || local.write(key, object.into(), Trust::Unknown, &key_lock)
+                };
+                local.on_disk(key, write).await
+            }
+            Err(Error::NotFound(_) | Error::Corrupt(_)) => {
+                *local.last_copy.lock() = Some(key.to_owned());
+                let is_new = local.renew_in_turn(key, wanted).await;
+                *local.last_copy.lock() = None;
+                is_new
+            }
+            Err(_) => false,
         }
     }
 
@@ -456,13 +481,14 @@ impl Local {
         accept: impl FnOnce(Copy) -> Result<T, Corrupt>,
     ) -> Option<T> {
         let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
+        let is_last_copy = self.last_copy.lock().as_deref() == Some(key);
         let read = || {
             let call = self.calls.begin();
             let (file, trust) = self.disk.read(key, verified)?;
             // Opening a plain file takes long, so only this read is watched.
             file.read(file.size().saturating_sub(1)..file.size())?;
             drop(call);
-            let (object, data_key) = cache_file::open(&self.keys, key, &file)?;
+            let (object, data_key) = cache_file::open(&self.keys, key, &file, is_last_copy)?;
             if at_best == Trust::Unknown && data_key.is_some() {
                 cache_file::verify(key, &file)?;
             }
@@ -513,6 +539,14 @@ impl Local {
             return self.read(key, Trust::Unknown, Copy::intact).is_some();
         }
         true
+    }
+
+    async fn renew_in_turn(self: &Arc<Self>, key: &str, wanted: KeyId) -> bool {
+        let key_lock = self.lock_key(key).await;
+        *self.renewing.lock() = Some(key.to_owned());
+        let is_new = self.on_disk(key, move |local, key| local.renew(key, wanted, key_lock)).await;
+        *self.renewing.lock() = None;
+        is_new
     }
 
     /// Returns whether the file now needs no data key before `wanted`.

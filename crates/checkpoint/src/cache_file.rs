@@ -7,8 +7,8 @@
 //! ```
 //!
 //! Driftwood 0.3.0 wrote the object itself in place of its ciphertext. The signed label at the end of
-//! every ciphertext tells the two apart. Anybody can make such a file, so it counts only under a name that
-//! 0.3.0 could have given it.
+//! every ciphertext tells the two apart. Anybody can make such a file. So one that holds a program's state counts
+//! only under a name that 0.3.0 could have given it, and only once it is known to be the last copy.
 
 use std::io::{self, Write};
 
@@ -46,17 +46,21 @@ pub(crate) fn open(
     keys: &Keys,
     key: &str,
     file: &Source,
+    is_last_copy: bool,
 ) -> Result<(Source, Option<KeyId>), Corrupt> {
     let bytes = file.size().checked_sub(CHECKSUM_BYTES).ok_or(Corrupt::Checksum)?;
     let (end, stored) =
         (file.read(bytes.saturating_sub(TRAILER_BYTES)..bytes)?, file.clone().truncated(bytes));
     if !keys.is_ciphertext(&end).map_err(unopened)? {
         // Modules and machine code prove themselves.
-        if matches!(Subject::of_key(key), Some(Subject::Program(_))) && !Layer::is_untagged_key(key)
-        {
+        let is_state = matches!(Subject::of_key(key), Some(Subject::Program(_)));
+        if is_state && !Layer::is_untagged_key(key) {
             return Err(Corrupt::Checksum);
         }
-        return verify(key, file).map(|()| (stored, None));
+        verify(key, file)?;
+        // This is no proof of damage, so the file stays.
+        let unproved = Corrupt::Unreadable(io::ErrorKind::PermissionDenied);
+        return (!is_state || is_last_copy).then_some((stored, None)).ok_or(unproved);
     }
     let key = keys.for_ranges(Place::Object(key), bytes, &end).map_err(unopened)?;
     let object = Encrypted::new(stored, key.ok_or(Corrupt::Checksum)?);

@@ -71,34 +71,46 @@ async fn a_plain_file_of_level_1_opens_and_is_then_encrypted() {
     assert!(cache.verify("a").await == Some(object()) && !is_exposed(&file));
 }
 
-/// What a cache makes of a plain file that has taken the place of its own.
-async fn read_planted(name: &str) -> Option<Bytes> {
-    let (dir, key) = (tempdir().unwrap(), format!("programs/1/{name}"));
-    let open = || Cache::open(&dir, Store::memory(), u64::MAX);
-    open().insert(&key, Bytes::from("genuine"), Trust::Verified).await;
-    let file = fs::read_dir(&dir).unwrap().next().unwrap().unwrap().path();
+const LAYER_OF_LEVEL_1: &str = "programs/1/layer-00000001-0000000002";
+
+/// A cache in `dir` in which a plain file has taken the place of its own.
+async fn with_planted(dir: &Path, key: &str, store: Store) -> Cache {
+    let open = || Cache::open(dir, store.clone(), u64::MAX);
+    open().insert(key, Bytes::from("genuine"), Trust::Verified).await;
+    let file = fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
     let elsewhere = tempdir().unwrap();
     fs::create_dir_all(elsewhere.path().join("programs/1")).unwrap();
-    fs::copy(write_plain(elsewhere.path(), &key), file).unwrap();
-    open().verify(&key).await
+    fs::copy(write_plain(elsewhere.path(), key), file).unwrap();
+    open()
 }
 
 #[tokio::test]
 async fn a_plain_file_is_refused_under_any_name_that_level_1_gave_to_none() {
-    for (name, opens) in [
-        ("layer-00000001-0000000002", true),
-        ("layer-00000001-0000000002-0001000000000007", false),
-        ("part-1.2.7__", false),
-    ] {
-        assert!(read_planted(name).await == opens.then(object), "{name}");
+    for name in ["layer-00000001-0000000002-0001000000000007", "part-1.2.7__"] {
+        let (dir, key) = (tempdir().unwrap(), format!("programs/1/{name}"));
+        let cache = with_planted(dir.path(), &key, Store::memory()).await;
+        renew(&cache, 1).await;
+        assert!(cache.verify(&key).await.is_none() && !cache.contains(&key), "{name}");
     }
 }
 
 #[tokio::test]
-#[should_panic = "a known issue"]
-async fn a_plain_file_cannot_stand_in_for_a_layer_of_level_1() {
-    let found = read_planted("layer-00000001-0000000002").await;
-    assert!(found != Some(object()), "a known issue");
+async fn a_plain_file_cannot_stand_in_for_a_layer_of_level_1_that_the_store_has() {
+    let (dir, store) = (tempdir().unwrap(), Store::memory());
+    store.put(LAYER_OF_LEVEL_1, "genuine".into()).await.unwrap();
+    let cache = with_planted(dir.path(), LAYER_OF_LEVEL_1, store).await;
+    assert!(cache.get(LAYER_OF_LEVEL_1).await.unwrap() == "genuine");
+    renew(&cache, 1).await;
+    assert!(cache.verify(LAYER_OF_LEVEL_1).await.unwrap() == "genuine");
+}
+
+#[tokio::test]
+async fn a_plain_layer_of_level_1_opens_once_the_store_has_said_that_it_is_the_last_copy() {
+    let dir = tempdir().unwrap();
+    let cache = with_planted(dir.path(), LAYER_OF_LEVEL_1, Store::memory()).await;
+    assert!(cache.verify(LAYER_OF_LEVEL_1).await.is_none() && cache.contains(LAYER_OF_LEVEL_1));
+    renew(&cache, 1).await;
+    assert!(cache.verify(LAYER_OF_LEVEL_1).await == Some(object()));
 }
 
 #[tokio::test]
