@@ -24,3 +24,18 @@ so the quickest such seal took 90 ms of simulated time, against 19 ms for a ledg
 **Cost.** Each read of a header reads and decrypts one more entry, side by side. Not measured. No format changes.
 
 **What is left.** A header is believed if no node has a sound first entry, or if that is written only between the header's read and the fence. And a node that moves genuine entries to other numbers, to fit its header, can still make a log seem to start or end elsewhere.
+
+## The second fix: headers are signed
+
+An independent review pointed out that a format level was no longer an obstacle. From level 5 on, a header has an HMAC of its log, its ledger and its start, under the ring's label key, which no rotation changes.
+
+**The catch** is that a forger can offer a header in the old form. A flag in the chain would have been one more format. But the label of each entry already says which level wrote it, and decrypting checks that.
+So an unsigned header is confirmed only by an entry from before level 5. A seal now writes back only the very bytes that it has believed, since it could otherwise spread a header that had been stripped of its signature.
+
+A writer used to append its first header before it had any key. It now waits, and until then its ledger is as empty as a spare.
+
+**Test.** `a_bookie_that_renumbers_an_entry_to_fit_its_forged_header_misleads_no_seal`, which was expected to fail, and now also forges the signed form.
+
+**Cost.** 32 bytes and one HMAC for each ledger.
+
+**What is left.** Logs from before level 5, until the first start of a later build has sealed them. An unsigned header is still believed where no first entry is seen. A ledger's end is guarded only by [marks](../marks-of-logs.md), and scrub and repair still go by checksums.

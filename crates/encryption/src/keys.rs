@@ -15,6 +15,9 @@ use tokio::sync::watch;
 use crate::trailer::{Label, Trailer};
 use crate::{Encryptor, Error, MessageKey, Place, cipher, ciphertext_bytes};
 
+/// See [`Keys::sign`].
+pub type Signature = [u8; 32];
+
 /// A node's copy of the cluster's key ring, which it starts without. Clones share it.
 #[derive(Clone)]
 pub struct Keys {
@@ -118,6 +121,25 @@ impl Keys {
         self.with_ring(|ring| {
             Ok(trailer(end).is_ok_and(|it| Label::of(it).is_genuine(&ring.label_key)))
         })
+    }
+
+    /// Whether the label at this `end` of a ciphertext is that of a level before `level`. Decrypting checks the label.
+    pub fn is_older(end: &[u8], level: FormatLevel) -> bool {
+        trailer(end).is_ok_and(|it| Label::of(it).version() < level.version())
+    }
+
+    /// Signs what must be readable without a data key. No rotation changes the result. `message` must begin
+    /// with what it is, in more than the five bytes that a label signs.
+    pub fn sign(&self, message: &[u8]) -> Result<Signature, Error> {
+        self.with_ring(|ring| {
+            let tag = hmac::sign(&ring.label_key, message);
+            Ok(tag.as_ref().try_into().expect("that is the size of SHA-256"))
+        })
+    }
+
+    /// Whether that made `signature`.
+    pub fn has_signed(&self, message: &[u8], signature: &Signature) -> Result<bool, Error> {
+        self.with_ring(|ring| Ok(hmac::verify(&ring.label_key, message, signature).is_ok()))
     }
 
     /// Decrypts `message` in place, and returns the length of the plaintext that it then starts

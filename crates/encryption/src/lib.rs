@@ -13,7 +13,7 @@ mod trailer;
 use driftwood_protocol::{KeyId, UnsupportedFormat};
 
 pub use cipher::{Encryptor, MessageKey, Place, ciphertext_bytes};
-pub use keys::{Keys, WriteKey};
+pub use keys::{Keys, Signature, WriteKey};
 pub use trailer::TRAILER_BYTES;
 
 /// Why stored bytes cannot be decrypted.

@@ -11,7 +11,7 @@ use driftwood_encryption::{self as encryption, Keys, Place};
 use driftwood_protocol::{Boot, KeyId, Position};
 use tokio::task::coop::consume_budget;
 
-use crate::{Error, Journal, LedgerId, format, header};
+use crate::{Error, Journal, LedgerId, header};
 
 /// Encrypts one log's entries, in order.
 pub struct Encryptor {
@@ -51,19 +51,11 @@ pub async fn decrypt(
     Ok(entries)
 }
 
-/// Refuses what the cluster has not written to the ledger of `log` that begins at `start`, if that is known.
-pub fn check(
-    keys: Keys,
-    log: Boot,
-    start: impl Future<Output = Option<Position>> + Clone + Send + Sync + 'static,
-) -> Check {
+/// Refuses what the cluster has not written after the header of the ledger of `log` that begins at `start`.
+pub fn check(keys: Keys, log: Boot, start: Position) -> Check {
     Arc::new(move |number, entry| {
-        let (keys, start) = (keys.clone(), start.clone());
+        let keys = keys.clone();
         Box::pin(async move {
-            let Some(start) = start.await else { return true };
-            if number < header::ENTRIES {
-                return format::decode_header(&entry) == Ok(start);
-            }
             let decrypted = decrypt(&keys, log, header::end(start, number), vec![entry]).await;
             !matches!(decrypted, Err(Error::Corrupt(_)))
         })

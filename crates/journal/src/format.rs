@@ -1,18 +1,22 @@
 //! What the journal stores about itself. Both are wrapped in an [`envelope`].
 //!
 //! ```text
-//!   chain    version: u8 │ ChainV1, in postcard   │ CRC-32      in the metadata store
-//!   header   version: u8 │ start: u64, big-endian │ CRC-32      the first entry of a ledger
+//!   chain    version: u8 │ ChainV1, in postcard               │ CRC-32      in the metadata store
+//!   header   version: u8 │ start: u64, big-endian │ signature │ CRC-32      the first entry of a ledger
 //! ```
 //!
-//! These layouts are those of format level 1, and have been frozen since Driftwood 0.3.0.
+//! These layouts are those of format level 1, except that a header has had its signature only since level 5.
 
 use bytes::Bytes;
+use driftwood_encryption::Signature;
 use driftwood_protocol::envelope::{self, Unreadable};
 use driftwood_protocol::{FormatLevel, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
+
+/// The first level whose ledgers have signed headers.
+pub const SIGNED_FROM: FormatLevel = FormatLevel::V5;
 
 #[derive(Serialize, Deserialize)]
 pub struct ChainV1 {
@@ -43,13 +47,18 @@ pub fn decode_chain(value: &[u8]) -> Result<Chain, Unreadable> {
     }
 }
 
-pub fn encode_header(start: Position) -> Bytes {
-    envelope::wrap(FormatLevel::CURRENT, &start.0.to_be_bytes()).into()
+pub fn encode_header(start: Position, signature: &Signature) -> Bytes {
+    envelope::wrap(FormatLevel::CURRENT, &[&start.0.to_be_bytes()[..], signature].concat()).into()
 }
 
-pub fn decode_header(entry: &[u8]) -> Result<Position, Unreadable> {
-    let (_level, body) = envelope::open(entry)?;
-    body.try_into().map(u64::from_be_bytes).map(Position).map_err(|_| Unreadable::Damaged)
+pub fn decode_header(entry: &[u8]) -> Result<(Position, Option<Signature>), Unreadable> {
+    let (level, body) = envelope::open(entry)?;
+    let (start, rest) = body.split_first_chunk().ok_or(Unreadable::Damaged)?;
+    let signature = match level < SIGNED_FROM && rest.is_empty() {
+        true => None,
+        false => Some(rest.try_into().map_err(|_| Unreadable::Damaged)?),
+    };
+    Ok((Position(u64::from_be_bytes(*start)), signature))
 }
 
 #[cfg(test)]
@@ -75,10 +84,17 @@ mod tests {
     }
 
     #[test]
-    fn a_header_is_stored_as_it_was_at_level_1() {
+    fn a_header_is_read_as_it_was_stored_at_level_1() {
         let stored = b"\x02\x00\x00\x00\x00\x00\x00\x01\x2c\x8a\x61\x3c\xe3";
-        assert_eq!(body(&encode_header(Position(300))), body(stored));
-        assert_eq!(decode_header(stored), Ok(Position(300)));
+        assert_eq!(decode_header(stored), Ok((Position(300), None)));
+    }
+
+    #[test]
+    fn a_header_is_stored_as_it_was_at_level_5() {
+        let stored =
+            envelope::wrap(FormatLevel::V5, &[&b"\0\0\0\0\0\0\x01\x2c"[..], &[7; 32]].concat());
+        assert_eq!(body(&encode_header(Position(300), &[7; 32])), body(&stored));
+        assert_eq!(decode_header(&stored), Ok((Position(300), Some([7; 32]))));
     }
 
     proptest! {

@@ -1,6 +1,5 @@
 //! Reading a range of positions from whichever ledgers hold them.
 
-use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -92,13 +91,7 @@ impl Source<'_> {
         match choice {
             Choice::Quickest => ledgers.read(id, entries).await,
             Choice::Genuine => {
-                ledgers
-                    .read_checked(
-                        id,
-                        entries,
-                        ciphertext::check(keys.clone(), log, ready(Some(start))),
-                    )
-                    .await
+                ledgers.read_checked(id, entries, ciphertext::check(keys.clone(), log, start)).await
             }
         }
     }
@@ -136,7 +129,7 @@ impl Reader<'_> {
             return Ok(());
         }
         let id = LedgerId { log: self.source.log, index };
-        if let Some(start) = header::read(self.source.journal, id).await?
+        if let Some(header::Header { start, .. }) = header::read(self.source.journal, id).await?
             && start <= self.wanted.start
         {
             self.keep(self.source.read(index, start, self.wanted.clone()).await?);

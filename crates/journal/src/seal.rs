@@ -20,7 +20,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use crate::chain::{Chain, Segment};
-use crate::{Error, Journal, LedgerId, ciphertext, header};
+use crate::{Error, Journal, LedgerId, header};
 
 /// What becomes of the log's entries.
 #[derive(Clone, Copy)]
@@ -84,8 +84,9 @@ async fn fence(journal: &Journal, id: LedgerId, fate: Entries) -> Result<Segment
     // A spare has no header, and finding that out can take longer than its fence.
     let early = async move { header::read(&owned, id).await.ok().flatten() }.boxed().shared();
     let mut fencing = match fate {
-        Entries::Kept => ledgers
-            .fence_checked(id, ciphertext::check(journal.keys.clone(), id.log, early.clone())),
+        Entries::Kept => {
+            ledgers.fence_checked(id, header::check(journal.keys.clone(), id.log, early.clone()))
+        }
         Entries::Unwanted => ledgers.fence_unwanted(id),
     };
     let entries = tokio::select! {
@@ -96,12 +97,12 @@ async fn fence(journal: &Journal, id: LedgerId, fate: Entries) -> Result<Segment
     if entries <= header::ENTRIES {
         return Ok(Segment::empty(id.index));
     }
-    let start = match early.await {
-        Some(start) => Some(start),
+    let found = match early.await {
+        Some(found) => Some(found),
         // The writer may have begun the ledger between that read and the fence.
         None => header::read(journal, id).await?,
     };
     let lost = || Error::Unavailable(format!("the header of ledger {id} was not found"));
-    let start = start.ok_or_else(lost)?;
+    let start = found.ok_or_else(lost)?.start;
     Ok(Segment { index: id.index, range: start..header::end(start, entries) })
 }

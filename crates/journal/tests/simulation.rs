@@ -177,16 +177,27 @@ async fn no_seal_waits_for_a_silent_bookie_whether_or_not_an_entry_follows_the_h
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn a_bookie_that_renumbers_an_entry_to_fit_its_forged_header_misleads_no_seal() {
-    for (seed, forger) in (0..12).zip((0..3).cycle()) {
+    for (seed, forger) in (0..24).zip((0..3).cycle()) {
         let (cluster, [journal, _]) = in_three_zones(3, seed);
         commit(&mut journal.create(LOG).await.unwrap(), 0..10).await;
         let (forger, fourth) = (&cluster.bookies()[forger], OnceCell::new());
         let stolen = |entry: &[u8]| fourth.get_or_init(|| entry.to_vec()).clone();
         [4..5, 1..2].into_iter().for_each(|entries| forger.forge_with(entries, stolen));
-        forger.forge_with(0..1, |_| envelope::wrap(FormatLevel::V1, &3_u64.to_be_bytes()));
-        assert_eq!(in_time("a seal", seal(journal)).await, positions(0..10), "a known issue");
+        // It passes for a header from before signatures, or keeps the signature.
+        forger.forge_with(0..1, |genuine| {
+            let (level, body) = envelope::open(genuine).unwrap();
+            match seed < 12 {
+                true => envelope::wrap(FormatLevel::V1, &3_u64.to_be_bytes()),
+                false => envelope::wrap(level, &[&3_u64.to_be_bytes(), &body[8..]].concat()),
+            }
+        });
+        assert_eq!(
+            in_time("a seal", seal(journal.clone())).await,
+            positions(0..10),
+            "in seed {seed}"
+        );
+        assert_holds(&journal, LOG, 0..10).await;
     }
 }
 

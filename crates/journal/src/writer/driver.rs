@@ -18,7 +18,7 @@ use super::Contact;
 use super::linker::{Linker, Spare};
 use super::pipeline::{Action, Pipeline};
 use crate::ciphertext::Encryptor;
-use crate::{Journal, LedgerEvent, LedgerWriter, Sealed};
+use crate::{Journal, LedgerEvent, LedgerId, LedgerWriter, Sealed, header};
 
 /// How late a ledger that gets no entries may be left.
 const TICK: Duration = Duration::from_secs(5);
@@ -27,6 +27,7 @@ const BURST_ENTRIES: usize = 256;
 
 pub struct Driver {
     journal: Journal,
+    log: Boot,
     pipeline: Pipeline,
     encryptor: Encryptor,
     linker: Linker,
@@ -44,6 +45,7 @@ impl Driver {
             pipeline: Pipeline::new(journal.rolling),
             encryptor: Encryptor::new(journal.keys.clone(), log),
             journal,
+            log,
             linker,
             ledgers: BTreeMap::new(),
             contact,
@@ -59,6 +61,8 @@ impl Driver {
         mut queue: mpsc::UnboundedReceiver<Bytes>,
         progress: watch::Sender<Position>,
     ) -> Result<(), Sealed> {
+        // Even a header needs them. Until then the first ledger is as empty as a spare.
+        self.journal.keys.wait_for_writing().await;
         self.adopt(first);
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         let (mut burst, mut was_waiting) = (Vec::new(), false);
@@ -117,6 +121,11 @@ impl Driver {
         const KNOWN: &str = "the pipeline names only ledgers that it was given";
         while let Some(action) = self.pipeline.poll_action() {
             match action {
+                Action::Begin(index, start) => {
+                    let header =
+                        header::make(&self.journal.keys, LedgerId { log: self.log, index }, start);
+                    self.ledgers.get_mut(&index).expect(KNOWN).append(header);
+                }
                 Action::Append(index, entry) => {
                     self.ledgers.get_mut(&index).expect(KNOWN).append(entry);
                 }

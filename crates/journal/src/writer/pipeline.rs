@@ -8,7 +8,7 @@ use driftwood_protocol::Position;
 use tokio::time::Instant;
 
 use crate::chain::Segment;
-use crate::{LedgerEvent, Sealed, format, header};
+use crate::{LedgerEvent, Sealed, header};
 
 /// When a writer moves on to a new ledger.
 ///
@@ -39,6 +39,8 @@ impl Default for Rolling {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
+    /// Append the header of a ledger that starts at this position.
+    Begin(u64, Position),
     /// Append this to the ledger with that index.
     Append(u64, Bytes),
     /// Close this ledger, and record in the chain what it contributes.
@@ -177,8 +179,7 @@ impl Pipeline {
             since,
             needs_rollover: false,
         });
-        let header = format::encode_header(start);
-        self.actions.push_back(Action::Append(index, header));
+        self.actions.push_back(Action::Begin(index, start));
         unsent.into_iter().for_each(|entry| self.send(entry));
     }
 
@@ -232,7 +233,7 @@ mod tests {
             pipeline.handle_append(vec![0; bytes].into(), now);
         }
         pipeline.handle_tick(now + Duration::from_secs(age_s));
-        pipeline.actions.iter().any(|action| matches!(action, Action::Append(1, _)))
+        pipeline.actions.iter().any(|action| matches!(action, Action::Begin(1, _)))
     }
 
     #[test]
@@ -289,6 +290,12 @@ mod tests {
             }
             while let Some(action) = self.pipeline.poll_action() {
                 match action {
+                    Action::Begin(i, start) => self
+                        .ledgers
+                        .get_mut(&i)
+                        .unwrap()
+                        .0
+                        .push(crate::format::encode_header(start, &[0; 32])),
                     Action::Append(i, entry) => self.ledgers.get_mut(&i).unwrap().0.push(entry),
                     Action::Retire(segment) => {
                         self.in_use.retain(|&index| index != segment.index);
@@ -304,8 +311,9 @@ mod tests {
             let fence = |&index: &u64| {
                 let (entries, durable) = &self.ledgers[&index];
                 let kept = entries.len().min(durable + extra) as u64;
-                let start =
-                    entries.first().map_or(Position(0), |e| format::decode_header(e).unwrap());
+                let start = entries
+                    .first()
+                    .map_or(Position(0), |e| crate::format::decode_header(e).unwrap().0);
                 Segment { index, range: start..header::end(start, kept) }
             };
             let mut chain = self.chain.clone();
