@@ -106,7 +106,7 @@ The simulation has one cluster, so it has no such fault. It runs the same code u
 ## What is left
 
 - A snapshot of whole disks keeps inodes. If it is started while the original has been stopped ever since the snapshot, nothing tells the two apart, and the first to start has custody.
-  The other is then in doubt.
+  The other is then in doubt. That [now holds only on the original's volumes and machines](bugs/a-snapshot-on-other-volumes-got-custody.md).
 - 0.3.0 raises no generation. A copy that runs this version cannot see an original that still runs 0.3.0, unless that has written to the store since the copy was made.
 - When a copy's controller stops, its executors go on running what they have, without overwriting.
 - A controller that cannot reach the store when it starts leads without having looked. It deletes nothing, but it does not disown the original's anchors.

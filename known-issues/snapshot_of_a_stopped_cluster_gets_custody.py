@@ -1,8 +1,8 @@
-"""A snapshot of the metadata's whole disk passes for the original, if that has been stopped ever since.
+"""A snapshot on the original's own volume and machine passes for the original, if that has been stopped ever since.
 
 The manual says that a cluster which is started from a copy of the metadata deletes nothing.
 
-A snapshot keeps inodes, so the metadata's own directory plays its part. The cluster is stopped, and what
+A volume that is rolled back in place keeps its inodes and its serial, so the metadata's own directory plays its part. The cluster is stopped, and what
 that directory holds is set aside as the original. The snapshot is started, and a program is removed
 there. The original still names that program's layers.
 

@@ -57,6 +57,9 @@ const GENERATIONS_MAX: usize = 100;
 pub trait MetadataDisks: Send + Sync + 'static {
     /// For most of them, something that a copy of that directory would not have. It is `None` if too
     /// few have answered, and empty if they cannot tell.
+    ///
+    /// An id has parts, with `/` between them: the directory's own, and then those of its volume and its machine. A
+    /// part that is empty or left out is unknown, as all but the first were before level 5.
     fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>>;
 
     /// Whether they hold the checkpoint store's index too, so that a copy of them has a store of its own.

@@ -28,6 +28,11 @@ pub struct Record {
     is_behind: bool,
 }
 
+/// Whether two [ids](super::MetadataDisks::ids) agree in every part that both have.
+fn is_same_disk(one: &str, other: &str) -> bool {
+    one.split('/').zip(other.split('/')).all(|(a, b)| a == b || a.is_empty() || b.is_empty())
+}
+
 impl Record {
     pub fn behind() -> Self {
         Self { is_behind: true, ..Self::default() }
@@ -73,7 +78,7 @@ impl Record {
     }
 
     pub fn was_on_any(&self, disks: &[String]) -> bool {
-        disks.iter().any(|disk| self.disks.contains(disk))
+        disks.iter().any(|disk| self.disks.iter().any(|known| is_same_disk(known, disk)))
     }
 
     pub fn addresses(&self) -> &[String] {
@@ -123,7 +128,7 @@ impl Record {
     }
 
     pub fn add_disks(&mut self, disks: Vec<String>) {
-        self.disks.retain(|it| !disks.contains(it));
+        self.disks.retain(|known| !disks.iter().any(|disk| is_same_disk(known, disk)));
         self.disks.extend(disks);
         self.disks.drain(..self.disks.len().saturating_sub(DISKS_MAX));
     }

@@ -16,11 +16,15 @@ struct Disks(&'static str);
 
 impl MetadataDisks for Disks {
     fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
-        std::future::ready(Some(self.0.chars().map(String::from).collect())).boxed()
+        std::future::ready(Some(match self.0.contains('/') {
+            true => self.0.split_whitespace().map(String::from).collect(),
+            false => self.0.chars().map(String::from).collect(),
+        }))
+        .boxed()
     }
 }
 
-/// A cluster with empty metadata on `disks`, which have a letter each.
+/// A cluster with empty metadata on `disks`, which have a letter each, or else parts and spaces between them.
 fn cluster(bucket: &Arc<InMemory>, disks: &'static str) -> Stores {
     let (metadata, keys) = (Arc::new(Memory::new()), Keys::for_tests());
     let ledgers = Arc::new(driftwood_journal::Memory::new());
@@ -98,6 +102,26 @@ async fn a_cold_restore_gets_custody_from_an_operator_and_the_original_then_has_
     assert_eq!(doubt(&restored, 2).await, None);
     restored.store.delete("programs/1/console").await.unwrap();
     assert!(matches!(doubt(&original, 1).await, Some(Doubt::Behind(Some(_)))));
+}
+
+#[tokio::test]
+async fn a_snapshot_on_other_volumes_or_machines_is_doubted_and_a_release_that_names_them_is_not() {
+    let (bucket, mut original) = original().await;
+    original.metadata_disks = Some(Arc::new(Disks("a/1/m b/2/n c/3/o")));
+    assert_eq!(doubt(&original, 1).await, None);
+    for (disks, is_copy) in [
+        ("a/4/m b/5/n c/6/o", true),
+        ("a/1/p b/2/q c/3/r", true),
+        ("a/1/p b/2/n c/3/o", false),
+        ("a/1/ b/2/ c/3/", false),
+    ] {
+        let started = copy(&original, &bucket, disks).await;
+        assert_eq!(
+            Look::take(&started).await.unwrap().doubt,
+            is_copy.then_some(Doubt::Copied),
+            "{disks}"
+        );
+    }
 }
 
 #[tokio::test]

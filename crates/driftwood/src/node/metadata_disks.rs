@@ -31,8 +31,12 @@ struct Embedded(PathBuf);
 impl MetadataDisks for Embedded {
     /// The directory at the top may be a mount point, or be kept while all that is in it is replaced.
     fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
-        let commits = tokio::fs::metadata(self.0.join("commits"));
-        commits.map(|found| Some(vec![directory_id(&found.ok()?)])).boxed()
+        let commits = self.0.join("commits");
+        let id = tokio::task::spawn_blocking(move || {
+            let directory = directory_id(&std::fs::metadata(&commits).ok()?);
+            Some(vec![directory + &super::whereabouts::of(&commits).ok()?])
+        });
+        id.map(Result::unwrap_or_default).boxed()
     }
 }
 

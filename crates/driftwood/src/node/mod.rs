@@ -19,6 +19,7 @@ mod set_aside;
 mod shared_port;
 pub mod store;
 pub(crate) mod store_health;
+mod whereabouts;
 mod worker;
 
 use std::os::unix::process::CommandExt;

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use driftwood_metadata::directory_id;
 
 use super::files::without_padding;
-use crate::node::set_aside;
+use crate::node::{set_aside, whereabouts};
 
 /// How far a disk got, ordered as ZooKeeper orders votes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,10 +44,15 @@ impl Disk {
     }
 
     /// What tells this disk from a copy of it: the id of the first directory that held its files.
-    pub fn id(&self) -> io::Result<String> {
+    fn id(&self) -> io::Result<String> {
         let own = self.own_id()?;
         let noted = fs::read_to_string(self.id_file()).unwrap_or_default();
         Ok(noted.strip_prefix(&format!("{own} ")).map_or(own, str::to_owned))
+    }
+
+    /// The same, and what tells it from a snapshot.
+    pub fn id_with_whereabouts(&self) -> io::Result<String> {
+        Ok(self.id()? + &whereabouts::of(&self.dir)?)
     }
 
     fn own_id(&self) -> io::Result<String> {

@@ -76,7 +76,7 @@ impl Args {
         let heap = Heap::choose(self.heap_mib, &Disk::new(&dir));
         let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), heap, security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
-        java.args(peers::java_options(cluster, &Disk::new(&dir).id()?));
+        java.args(peers::java_options(cluster, &Disk::new(&dir).id_with_whereabouts()?));
         config::apply(&mut java, &ensemble, listen, heap, security.tls(), &dir)?;
         java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)
@@ -144,7 +144,7 @@ impl Args {
                                 aside.display()
                             );
                         }
-                        admission::note_disk(ensemble, disk.id()?, security).await;
+                        admission::note_disk(ensemble, disk.id_with_whereabouts()?, security).await;
                         Sound::default()
                     }
                     Admission::AheadOf(peer) => {
