@@ -15,3 +15,14 @@ If nobody can, the release is refused, and the program runs on until its next ch
 
 **What is left.** The few entries that are written between the proof and the release are not read, in a move either. Only keeping the old worker until the new one runs would cover those.
 Nothing hastens the next checkpoint. A fork's proof reads no journal, since a fork takes nothing from its parent.
+
+## The last entries
+
+An independent review proposed to keep the old worker frozen until the heir runs. `expected_failure_a_program_outlives_damage_to_the_entries_just_before_its_release` shows the bug, which takes damage to every copy of an entry that is milliseconds old.
+Three cures were worked through, and none was built.
+
+| Cure | What stands in its way |
+|---|---|
+| Keep the worker frozen | It cannot simply go on: its span is closed and its epoch is over, so it would have to become a replica that the leader knows of. Shedding releases a program just to free that memory. |
+| Read those entries back before `Released` | That adds a read of the journal to every move's stall, and `Release` cannot be taken back if it fails. |
+| Capture a last draft after the release, and keep it as a leftover, from which `retry` can go on | The likeliest. It costs a capture for each move. A replay also reads its span's last entry for the time in it, so it would have to do without that. |
