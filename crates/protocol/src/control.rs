@@ -493,6 +493,9 @@ pub struct Vitals {
     pub address: Option<String>,
     /// Every entry of its log before this is durable.
     pub durable: Position,
+    /// The same for the logs of its last few boots, as far as it remembers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_logs: Vec<(Boot, Position)>,
     /// The positions in its log before which no open span has records.
     pub watermarks: Watermarks,
     /// How long its log has been waiting for `durable` to rise. An idle log is not waiting until its

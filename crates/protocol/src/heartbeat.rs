@@ -92,12 +92,18 @@ impl Heartbeat {
 pub struct HeartbeatVerifier {
     key: Secret,
     last_serial: Option<u64>,
+    durable: Position,
 }
 
 impl HeartbeatVerifier {
     /// The key must be random, and used for nothing else.
     pub fn new(key: Secret) -> Self {
-        Self { key, last_serial: None }
+        Self { key, last_serial: None, durable: Position::default() }
+    }
+
+    /// How far the log was durable by the last heartbeat that counted.
+    pub fn durable(&self) -> Position {
+        self.durable
     }
 
     /// What the executor must sign with.
@@ -115,7 +121,8 @@ impl HeartbeatVerifier {
         self.last_serial = serial;
         let [durable, stalled_ms, unreached_ms, paused_ms] =
             [2, 3, 4, 5].map(|index| heartbeat.field(index));
-        Some(LogProgress { durable: Position(durable), stalled_ms, unreached_ms, paused_ms })
+        self.durable = Position(durable);
+        Some(LogProgress { durable: self.durable, stalled_ms, unreached_ms, paused_ms })
     }
 }
 

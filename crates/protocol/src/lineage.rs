@@ -286,6 +286,15 @@ impl History {
         }
     }
 
+    /// Gives up what the closed spans name of `log` from `end` on, which the journal has lost.
+    pub fn cut(&mut self, log: Boot, end: Position) {
+        for span in self.kept_mut().flat_map(|it| &mut it.spans) {
+            if let Some(to) = span.to.filter(|_| span.log == log) {
+                (span.from, span.to) = (span.from.min(end), Some(to.min(end)));
+            }
+        }
+    }
+
     /// Whether its next incarnation follows one whose records it replays.
     pub fn has_predecessor(&self) -> bool {
         self.latest.spans.iter().any(|span| span.to.is_some())

@@ -33,6 +33,7 @@ impl Cluster {
     }
 
     fn handle_vitals(&mut self, boot: Boot, vitals: Vitals) {
+        vitals.earlier_logs.iter().for_each(|&(log, durable)| self.handle_mark(log, durable));
         self.settings.handle_room(vitals.memory.room_bytes(), &mut self.unsaved);
         self.detector.handle_orders_stall(boot, Duration::from_millis(vitals.orders_stalled_ms));
         if let Some(earlier) = self.fleet.handle_vitals(boot, vitals, self.now) {

@@ -248,6 +248,7 @@ impl Cluster {
             }
         }
         self.policies.victims.handle_seal_ordered(executor.owned().len(), self.now);
+        self.handle_mark(boot, executor.vitals.durable);
         self.withhold_turns_of(boot);
         self.accusations.forget(boot);
         self.end_boot(boot);
@@ -270,9 +271,11 @@ impl Cluster {
         let eviction = self.fleet.executor(boot).and_then(|it| it.eviction);
         let (ending, event) = eviction.expect("only the evicted are sealed");
         self.events.handle_sealed(event, self.now);
+        let is_short = self.note_seal(boot, kept.end);
         for id in self.fleet.duties(boot, Executor::owned) {
             self.end_incarnation(id, kept.clone(), ending);
             match self.policies.victims.handle_sealed(id, self.now) {
+                _ if is_short => {}
                 Duration::ZERO => self.reassign(id, None),
                 delay => {
                     self.reassign_after(id, delay);
@@ -280,6 +283,7 @@ impl Cluster {
                 }
             }
         }
+        self.search_if_short(boot);
         self.fleet.remove_executor(boot);
         self.reject_sessions_of(boot);
     }

@@ -274,6 +274,7 @@ impl Follower {
         if cluster.settings.restoring().is_none() && cluster.unreadable.is_empty() {
             cluster.tie_up(&loose_ends);
         }
+        cluster.inherit_short_logs();
         self.damage.into_values().for_each(|objects| cluster.inherit_damage(objects));
         cluster
     }
@@ -343,6 +344,7 @@ impl Cluster {
 
     fn inherit_heartbeats(&mut self, Heard { boot, verifier, silence }: Heard) {
         if let Some(executor) = self.fleet.executor_mut(boot) {
+            executor.vitals.durable = verifier.durable();
             executor.heartbeats.go_on_from(verifier);
             self.detector.inherit(boot, silence);
         }

@@ -107,6 +107,8 @@ pub enum Decision {
     /// This log's executor has never joined.
     EndBoot(Boot),
     RaiseWatermarks(Boot, Watermarks),
+    /// The log is durable so far.
+    RaiseMark(Boot, Position),
     ForgetBoot(Boot),
     /// The store has these, of which some may be unused.
     ReviewModules(BTreeSet<ModuleHash>),
@@ -368,6 +370,9 @@ impl Housekeeping {
             watermarks.fallback =
                 watermarks.fallback.min(watermarks.latest).min(executor.vitals.durable);
             self.decisions.push_back(Decision::RaiseWatermarks(*boot, watermarks));
+            if !executor.owned().is_empty() {
+                self.decisions.push_back(Decision::RaiseMark(*boot, executor.vitals.durable));
+            }
         }
     }
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Hello, Role};
 use driftwood_protocol::wall_clock::WallClock;
-use driftwood_protocol::{Boot, Watermarks};
+use driftwood_protocol::{Boot, Position, Watermarks};
 
 use super::SessionId;
 use super::anchor_states::AnchorStates;
 use super::fleet::Fleet;
 use super::unsaved::Unsaved;
-use crate::records::{BootRecord, Key, Settings};
+use crate::records::{BootRecord, Key, Seal, Settings};
 
 /// Every executor is sent a list of them all, in one message.
 const ANCHORS_MAX: usize = 1_024;
@@ -134,6 +134,34 @@ impl Membership {
             record.watermarks = watermarks;
             unsaved.routinely(Key::Boot(boot));
         }
+    }
+
+    /// Returns whether the mark has risen. Once its log is sealed, only one that lies beyond the end is of any use.
+    pub fn raise_mark(&mut self, boot: Boot, to: Position, unsaved: &mut Unsaved) -> bool {
+        let is_news = |it: &&mut BootRecord| {
+            to > it.durable && it.seal.as_ref().is_none_or(|seal| to > seal.end)
+        };
+        let Some(record) = self.boots.get_mut(&boot).filter(is_news) else { return false };
+        record.durable = to;
+        match record.is_short() {
+            true => unsaved.urgently(Key::Boot(boot)),
+            false => unsaved.incidentally(Key::Boot(boot)),
+        }
+        true
+    }
+
+    /// It is saved before any record of the programs whose incarnations end now.
+    pub fn note_seal(
+        &mut self,
+        boot: Boot,
+        end: Position,
+        executor: String,
+        now_ms: u64,
+        unsaved: &mut Unsaved,
+    ) {
+        let seal = &mut self.boots.entry(boot).or_default().seal;
+        seal.get_or_insert(Box::new(Seal { end, executor, at_ms: Vec::new() })).at_ms.push(now_ms);
+        unsaved.urgently(Key::Boot(boot));
     }
 
     /// The node's boots keep their records, without its name, so that a zombie is still turned away.

@@ -81,6 +81,7 @@ mod saving;
 mod secrets;
 mod sessions;
 mod settings;
+mod short_logs;
 mod sleep_clock;
 mod sleeper_copies;
 mod standbys;
@@ -333,6 +334,7 @@ pub struct Cluster {
     membership: Membership,
     detector: Detector,
     accusations: accusations::Accusations,
+    short_logs: short_logs::ShortLogs,
     controllers: Controllers,
     anchors: AnchorStates,
     askers: Askers,
@@ -377,6 +379,7 @@ impl Cluster {
             accesses: accesses::Accesses::default(),
             membership: Membership::default(),
             accusations: Default::default(),
+            short_logs: Default::default(),
             carriers: Default::default(),
             apps: Apps::default(),
             teams: Default::default(),
@@ -486,6 +489,7 @@ impl Cluster {
     fn tick(&mut self) {
         self.detect_failures();
         self.review_executors();
+        self.tick_short_logs();
         self.tick_sleep_clock();
         if !self.policies.victims.is_in_head_start(self.now) {
             self.restate_some();
@@ -575,6 +579,7 @@ impl Cluster {
                 Decision::RaiseWatermarks(boot, to) => {
                     self.membership.raise_watermarks(boot, to, &mut self.unsaved)
                 }
+                Decision::RaiseMark(boot, to) => self.handle_mark(boot, to),
                 Decision::ForgetBoot(boot) => self.membership.forget_boot(boot, &mut self.unsaved),
                 Decision::ReviewModules(modules) => self.unused_modules.handle_scan(modules),
                 Decision::StoreWorks => self.fleet.handle_store_written(now),

@@ -109,6 +109,9 @@ impl Cluster {
 
     /// Finds an owner for a program that has none, now or as soon as there is one.
     pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
+        if self.stop_if_condemned(id) {
+            return;
+        }
         let Some(program) = self.fleet.program(id) else { return };
         if program.record.stopping && !self.must_deliver(program) {
             return self.end_program(id, Outcome::Stopped);

@@ -35,6 +35,7 @@ impl Cluster {
             Kind::Store.of(self.store_problem()),
             self.executor_problems(),
             self.journal_problems(),
+            Kind::Diverged.of(self.short_logs_problem()),
             self.overload_problems(),
             Kind::Cleanup.of(self.housekeeping.problems()),
             self.audit.problems(&self.audit_facts(), nodes),

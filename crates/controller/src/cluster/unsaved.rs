@@ -35,6 +35,8 @@ pub struct Unsaved {
     /// Routine keys wait their turn, so that they come in batches.
     routine_is_due: bool,
     routine_turn_at: Duration,
+    /// Those that cause no commit, and go with the next that is not urgent, such as a renewal of the lease.
+    incidental: BTreeSet<Key>,
     /// Records that no commit has room for. Each is tried again when it next changes.
     oversized: BTreeSet<Key>,
     outdated: Outdated,
@@ -94,6 +96,7 @@ impl Unsaved {
             routine: BTreeSet::new(),
             routine_order: VecDeque::new(),
             routine_is_due: false,
+            incidental: BTreeSet::new(),
             routine_turn_at: now,
             oversized: BTreeSet::new(),
             outdated,
@@ -118,6 +121,10 @@ impl Unsaved {
         if !self.urgent.contains(&key) && self.routine.insert(key.clone()) {
             self.routine_order.push_back(key);
         }
+    }
+
+    pub fn incidentally(&mut self, key: Key) {
+        self.incidental.insert(key);
     }
 
     /// Makes a routine change of an urgent one.
@@ -204,7 +211,11 @@ impl Unsaved {
         // A steady flow of urgent records must not keep the others waiting for ever.
         let takes_routine =
             batch.bytes < ROUTINE_BYTES && (self.routine_is_due || !batch.is_urgent);
-        self.urgent.pop_first().or_else(|| takes_routine.then(|| self.pop_routine())?)
+        let key = self.urgent.pop_first().or_else(|| {
+            takes_routine.then(|| self.pop_routine().or_else(|| self.incidental.pop_first()))?
+        })?;
+        self.incidental.remove(&key);
+        Some(key)
     }
 
     /// Returns false, and leaves the record out, if it does not fit. The store would refuse the whole

@@ -25,6 +25,7 @@
 
 mod app;
 mod archive;
+mod boot;
 mod changes;
 mod compression;
 mod decoding;
@@ -43,18 +44,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_protocol::audit::Subject;
-use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
+use driftwood_protocol::control::{BoundSecret, Incarnation, Outcome, UrlKey};
 use driftwood_protocol::former_secrets::FormerSecrets;
 use driftwood_protocol::naming::Tenure;
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::{
-    Boot, Epoch, FormatRange, History, ModuleHash, ProgramId, Spec, Term, Watermarks,
-};
+use driftwood_protocol::{Boot, Epoch, FormatRange, History, ModuleHash, ProgramId, Spec, Term};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::App;
 pub use self::archive::Archive;
+pub use self::boot::{BootRecord, Seal};
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
 pub use self::failover::{FailoverRecord, FailoverRecords};
@@ -287,18 +287,6 @@ impl Breaks {
 pub enum Pinned {
     Store,
     StoreAndJournal,
-}
-
-/// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BootRecord {
-    /// Missing for a log whose executor never joined, or a node that an operator has had forgotten.
-    pub hello: Option<Hello>,
-    /// This outlasts `hello`, which goes when an operator forgets the node.
-    pub is_anchor: bool,
-    /// The highest watermarks that any leader may have trimmed its log to.
-    pub watermarks: Watermarks,
-    pub ended_at_ms: Option<u64>,
 }
 
 /// The part of a program that seldom changes. It reads as a [`Spec`], and as [`FormerSpecs`].

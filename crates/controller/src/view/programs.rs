@@ -223,6 +223,9 @@ pub struct PastIncarnation {
     pub ending: Ending,
 }
 
+/// How the outcome of a program begins that has diverged because its log ends too early. A retry accepts that loss.
+pub const LOST_RECORDS: &str = "the journal has lost records";
+
 /// Why an incarnation ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

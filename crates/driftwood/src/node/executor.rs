@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::Context;
 use driftwood_checkpoint::Cache;
 use driftwood_encryption::Keys;
-use driftwood_executor::{CheckpointLimits, DraftListener, Executor, Linux, Monitor, Platform};
+use driftwood_executor::{
+    CheckpointLimits, DraftListener, Executor, Linux, Marks, Monitor, Platform,
+};
 use driftwood_protocol::control::millis;
 use driftwood_runtime::Engine;
 use driftwood_worker::Processes;
@@ -145,6 +147,7 @@ impl Args {
                 engine: Engine::new(),
                 compiler: Arc::new(self.compile_limits.compiler()),
                 journal,
+                marks: Marks::open(dir.join("marks"))?,
                 cache: Cache::open(dir.join("cache"), store, u64::from(self.cache_gib) << 30),
                 keys,
                 network: security.network(),

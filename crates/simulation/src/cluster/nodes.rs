@@ -94,6 +94,7 @@ impl Cluster {
             engine: guest::engine(),
             compiler: Arc::new(guest::engine()),
             journal: self.journal(&keys),
+            marks: Default::default(),
             cache: self.open_cache(host, Store::new(Arc::new(objects), keys.clone())),
             keys,
             network: Arc::new(Tcp),

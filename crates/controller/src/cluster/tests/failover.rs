@@ -291,7 +291,9 @@ fn a_failover_overtakes_a_backlog_of_checkpoints() {
 
     // The one that was in flight, the one that shows the store to be up, and the eviction.
     assert!(world.commits[..3].iter().all(|it| it.len() < 100));
-    let first = &world.commits[3][0];
+    // Where the log ends goes before its programs.
+    let [seal, first, ..] = &world.commits[3][..] else { panic!() };
+    assert!(seal.path.starts_with("boots/"));
     let owners = crate::records_in_failover(&first.path, first.value.as_ref().unwrap());
     assert!(owners.unwrap().len() == 200 && world.commits[3].len() < 100);
 }

@@ -44,6 +44,7 @@ mod rollouts_together;
 mod secrets;
 mod shares;
 mod shedding;
+mod short_logs;
 mod sizes;
 mod slow_audits;
 mod slowness;

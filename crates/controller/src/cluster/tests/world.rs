@@ -74,7 +74,7 @@ pub struct World {
     session_names: BTreeMap<SessionId, String>,
     pub held_commit: Option<Vec<Write>>,
     held_seals: Vec<Boot>,
-    log_ends: BTreeMap<Boot, Position>,
+    pub log_ends: BTreeMap<Boot, Position>,
     pub sealed: BTreeSet<Boot>,
     /// Where each program was last assigned.
     owners: BTreeMap<ProgramId, (String, Boot)>,

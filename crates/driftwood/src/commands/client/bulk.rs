@@ -2,7 +2,9 @@
 
 use anyhow::{anyhow, ensure};
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind};
+use driftwood_controller::view::{
+    LOST_RECORDS, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
+};
 use driftwood_protocol::control::Outcome;
 use futures::{TryStreamExt, stream};
 use serde::Serialize;
@@ -135,6 +137,9 @@ impl Verb {
             (Self::ForceStop, _) if program.outcome.is_none() => {
                 client.force_stop(program).await.map(|_| true)
             }
+            (Self::Retry, _) if has_lost_records(program) => Err(RefusalKind::Conflict.because(
+                format!("{LOST_RECORDS}, and only `driftwood retry {}` accepts that", program.name),
+            )),
             (Self::Retry, ProgramState::Failed | ProgramState::Diverged) => {
                 check_recovered(&client.retry(program).await?).map(|()| true)
             }
@@ -159,6 +164,10 @@ pub fn naming(program: &ProgramView, refusal: Refusal) -> Refusal {
         true => refusal,
         false => Refusal { error: format!("{name}: {}", refusal.error), ..refusal },
     }
+}
+
+fn has_lost_records(program: &ProgramView) -> bool {
+    matches!(&program.outcome, Some(Outcome::Diverged(why)) if why.starts_with(LOST_RECORDS))
 }
 
 fn check_recovered(retried: &ProgramView) -> Result<(), Refusal> {
