@@ -9,7 +9,8 @@
 //! knows a write by its id, and makes it once. The guest takes no part.
 //!
 //! The host remembers only its last writes. So each request has a [`Mark`] from before it was first sent, and
-//! the host refuses a write that it might have made since and forgotten.
+//! the host refuses a write that it might have made since and forgotten. It also refuses any request whose mark
+//! is from before a rewind, which may have undone the steps that came before.
 
 use std::fmt;
 
@@ -54,7 +55,7 @@ pub enum Change {
     Directory,
     /// With its target.
     Symlink(String),
-    /// Some of a file. Until the last, it has a hidden name beside the path.
+    /// Some of a file. Until the last, it has no name. Each begins where the one before has ended.
     Piece(Piece),
     /// A `Directory` with its permissions. It is only for a host that has answered with a [`Found::Mode`].
     DirectoryWithMode(u16),
@@ -106,11 +107,19 @@ pub enum Found {
     Mode(u16),
 }
 
-/// The id of the last write that a host had made at some time, or 0 if it had made none.
+/// A moment in the life of a program's files.
 ///
 /// It follows the request or the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark(pub u64);
+pub struct Mark {
+    /// A hash of the program's uid.
+    pub life: u64,
+    /// The id of the last write that its host had made, or 0 if it had made none.
+    pub last_write: u64,
+}
+
+/// The outcome of a request whose [`Mark`] is not of the program's present past.
+pub const REWOUND: &str = "all of it: the program was rewound meanwhile; copy again";
 
 /// The outcome of a write that was not made now, because the host has forgotten some since its [`Mark`].
 pub const FORGOTTEN: &str = "for certain: an answer was lost, and other copies have written too much since \

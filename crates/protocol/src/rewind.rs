@@ -323,6 +323,8 @@ pub struct Sighting {
     pub is_unfinished: bool,
     /// Whether it had more than one input.
     pub is_joined: bool,
+    /// Whether `driftwood cp` has put anything in place since the program last waited outside a turn.
+    pub has_copy_since_rest: bool,
     /// How many chunks there were in the end.
     pub chunks: u64,
     /// How many when the program last waited outside a turn.

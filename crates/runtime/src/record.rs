@@ -7,7 +7,7 @@ use driftwood_protocol::{Boot, FileLimits, Offset};
 
 use crate::format::stored::Record as Stored;
 use crate::format::{Convert, Malformed};
-use crate::host::{Arrival, Key, Mark, Seed, SocketId};
+use crate::host::{Arrival, Gathering, Key, Mark, Seed, SocketId};
 
 /// One change to host state that the guest did not cause.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +71,14 @@ pub(crate) enum Record<'a> {
     Copy {
         id: u64,
         changes: &'a [u8],
+        gathering: Gathering,
     },
+    /// The rest of the file of this version is not coming.
+    DropPartialFile(u64),
+    /// The newest stream brings the request of the alarm whose id has this hash.
+    AlarmOfCall(u64),
+    /// A line of the host's own for the guest's log.
+    Log(&'a str),
     /// The egress rules from now on, encoded. A program's first incarnation makes one, too.
     Egress(&'a [u8]),
     /// The same, as level 1 encoded them.
@@ -181,7 +188,13 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::KeepClosedRequests => Stored::KeepClosedRequests,
             Self::AccountForRequests => Stored::AccountForRequests,
             Self::Awaited(socket) => Stored::Awaited { socket: socket.store() },
-            Self::Copy { id, changes } => Stored::Copy { id, changes },
+            Self::Copy { id, changes, gathering } => match gathering {
+                Gathering::UnderHiddenName => Stored::Copy { id, changes },
+                Gathering::Unnamed => Stored::CopyUnnamed { id, changes },
+            },
+            Self::DropPartialFile(version) => Stored::DropPartialFile(version),
+            Self::AlarmOfCall(alarm) => Stored::AlarmOfCall(alarm),
+            Self::Log(line) => Stored::Log(line),
             Self::Egress(rules) => Stored::Rules(rules),
             Self::LastAttempts(rules) => Stored::LastAttempts(rules),
             Self::EgressWithoutResume(rules) => Stored::Egress(rules),
@@ -256,7 +269,15 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::KeepClosedRequests => return Ok(Self::KeepClosedRequests),
             Stored::AccountForRequests => return Ok(Self::AccountForRequests),
             Stored::Awaited { socket } => return Convert::load(socket).map(Self::Awaited),
-            Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
+            Stored::Copy { id, changes } => {
+                return Ok(Self::Copy { id, changes, gathering: Gathering::UnderHiddenName });
+            }
+            Stored::CopyUnnamed { id, changes } => {
+                return Ok(Self::Copy { id, changes, gathering: Gathering::Unnamed });
+            }
+            Stored::DropPartialFile(version) => return Ok(Self::DropPartialFile(version)),
+            Stored::AlarmOfCall(alarm) => return Ok(Self::AlarmOfCall(alarm)),
+            Stored::Log(line) => return Ok(Self::Log(line)),
             Stored::LastAttempts(rules) => return Ok(Self::LastAttempts(rules)),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),

@@ -22,6 +22,7 @@ pub struct Sleeper {
     uptime: Duration,
     timer: Option<Duration>,
     alarm: Option<Duration>,
+    is_busy_with_alarms: bool,
     streams: RestingStreams,
     has_outdated_streams: bool,
     movable_answers: Vec<Boot>,
@@ -41,7 +42,8 @@ impl Sleeper {
         Ok(Some(Self {
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
             timer: idle.timer_ns.map(Duration::from_nanos),
-            alarm: host.next_alarm().map(|(_, alarm)| Duration::from_millis(alarm.due_ms)),
+            alarm: host.next_alarm().map(|(_, due_ms)| Duration::from_millis(due_ms)),
+            is_busy_with_alarms: host.is_busy_with_alarms(),
             has_outdated_streams: host.has_outdated_streams(spec),
             movable_answers: (host.net.movable_answers())
                 .chain(host.net.streams.movable_closed_requests())
@@ -137,9 +139,12 @@ impl Sleeper {
         self.streams.is_held
     }
 
-    /// Whether it has any connection or effect, even one that no anchor has just now.
+    /// Whether it has any connection or effect, even one that no anchor has just now. An alarm's request
+    /// counts until it is answered, and for as long as it keeps all others waiting.
     pub fn has_streams(&self) -> bool {
-        !self.streams.summaries.is_empty() || self.anchors().next().is_some()
+        self.is_busy_with_alarms
+            || !self.streams.summaries.is_empty()
+            || self.anchors().next().is_some()
     }
 
     /// Its connections and effects, oldest first.

@@ -327,7 +327,8 @@ fn not_found(Failed { error, .. }: Failed) -> NotFound {
     }
 }
 
-/// **The rule for a caller who names no turn:** only a last, unfinished turn that had one input is left behind.
+/// **The rule for a caller who names no turn:** only a last, unfinished turn that had one input is left behind,
+/// and never a file that `cp` has confirmed.
 fn aim_of(review: &Review, end: &Sighting, periods: &[Period]) -> Result<Aim, NotFound> {
     let refuse = |why: String| Err(NotFound::Refused { why, choices: choices(end, periods) });
     let last = end.turns.last().map(|(turn, _)| *turn);
@@ -351,6 +352,12 @@ fn aim_of(review: &Review, end: &Sighting, periods: &[Period]) -> Result<Aim, No
             Ok(Aim::Turn(number))
         }
         (Some(Before::Turn(number)), None) => refuse(format!("it has had no turn {number}")),
+        (None, None) if end.has_copy_since_rest && (end.is_unfinished || review.has_failed) => {
+            refuse(
+                "`cp` has written to it during its last turn, and going back drops those files"
+                    .into(),
+            )
+        }
         (None, None) => match last.filter(|_| end.is_unfinished) {
             Some(turn) if end.is_joined && !review.is_rollback => refuse(format!(
                 "its last turn, {}, has had several inputs, and some may have been answered",
@@ -430,10 +437,8 @@ fn outcome(aim: Aim, reaches_end: bool, seen: &Sighting, end: &Sighting) -> Foun
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_journal_without_marks_loses_its_last_input_unasked_only_if_that_is_seen_to_be_unanswered()
-    {
-        let review = Review {
+    fn of_failed_program() -> Review {
+        Review {
             spec: Default::default(),
             old_code: None,
             history: Default::default(),
@@ -445,7 +450,30 @@ mod tests {
             has_only_points: false,
             has_diverged: false,
             purpose: Purpose::Rewind,
-        };
+        }
+    }
+
+    #[test]
+    fn neither_a_plain_rewind_nor_a_rollback_drops_what_cp_has_written() {
+        let number = TurnNumber(3);
+        let turn = Turn { number, cause: Cause::Request, at_ms: 0, calls: 0, took_ms: None };
+        let mut end =
+            Sighting { turns: vec![(turn, Some(9))], is_unfinished: true, ..Sighting::default() };
+        end.carried.last_turn = number.0;
+        for is_rollback in [false, true] {
+            let review = Review { is_rollback, ..of_failed_program() };
+            assert_eq!(aim_of(&review, &end, &[]), Ok(Aim::Turn(number)));
+            let end = Sighting { has_copy_since_rest: true, ..end.clone() };
+            assert!(matches!(aim_of(&review, &end, &[]), Err(NotFound::Refused { .. })));
+            let chosen = Review { before: Some(Before::Turn(number)), ..review };
+            assert_eq!(aim_of(&chosen, &end, &[]), Ok(Aim::Turn(number)));
+        }
+    }
+
+    #[test]
+    fn a_journal_without_marks_loses_its_last_input_unasked_only_if_that_is_seen_to_be_unanswered()
+    {
+        let review = of_failed_program();
         for (before_input, expected) in [(Some(7), Some(Aim::BeforeInput)), (None, None)] {
             let unmarked = Some(Unmarked { before_input, ..Unmarked::default() });
             let end = Sighting { unmarked, ..Sighting::default() };

@@ -13,6 +13,19 @@ pub(crate) use super::v4::*;
 pub(crate) struct Addendum {
     pub watched: Watched,
     pub earlier_effects: u64,
+    /// The hash of an alarm's id, by the stream that has its request.
+    pub alarm_calls: BTreeMap<u64, u64>,
+    pub partial_files: Vec<PartialFile>,
+    pub has_copy_since_rest: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartialFile {
+    pub version: u64,
+    pub target: u64,
+    pub inode: u64,
+    pub filled: u64,
+    pub heard_at: u64,
 }
 
 /// By the hash of an alarm's id.

@@ -11,6 +11,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Host;
 use crate::format::{Convert, Malformed, convert, decode_whole, stored};
 
+/// While so many alarms have open requests, others fire one at a time. A crowd that is due at one instant thus leaves
+/// room for users and for its own effects, and handlers that wait for ever hold nothing up for long.
+const CROWD: usize = 64;
+const PACE_IN_CROWD_MS: u64 = 1_000;
+/// The most open requests of one alarm, so that a schedule whose handlers wait leaves room for the others.
+const CALLS_OF_ONE_MAX: usize = 64;
+/// The most of all alarms. Each takes one of the guest's descriptors, and perhaps one of Python's 256 threads.
+const CALLS_MAX: usize = 192;
+
 #[derive(Clone)]
 pub(crate) struct Alarm {
     /// Milliseconds since 1970.
@@ -119,10 +128,62 @@ impl Host {
         self.watched.handle_firings(&firings.last);
     }
 
-    /// The earliest alarm, unless the guest has no room for another's request.
-    pub fn next_alarm(&self) -> Option<(&String, &Alarm)> {
-        let (_, id) = self.alarms.by_time.first().filter(|_| self.net.streams.takes_alarm())?;
-        self.alarms.all.get_key_value(id)
+    /// The earliest alarm for whose request the guest has room, and the date from which it may fire.
+    pub fn next_alarm(&self) -> Option<(&String, u64)> {
+        if self.alarms.all.is_empty() || !self.net.streams.takes_alarm() {
+            return None;
+        }
+        let calls = self.open_calls();
+        let (due_ms, id) = (self.alarms.by_time.iter().take_while(|_| calls.count < CALLS_MAX))
+            .find(|(_, id)| calls.of(id) < CALLS_OF_ONE_MAX)?;
+        let last_firing = self.firings.last.last().filter(|_| calls.alarms >= CROWD);
+        let room_at_ms = last_firing.map_or(0, |(_, at_ms)| at_ms.saturating_add(PACE_IN_CROWD_MS));
+        Some((id, room_at_ms.max(*due_ms)))
+    }
+
+    /// What the guest's log should say of a limit that the firing of `id` has just reached.
+    pub fn alarm_limit_reached_by(&self, id: &str) -> Option<String> {
+        let calls = self.open_calls();
+        let (count, whose, what) = if calls.count >= CALLS_MAX {
+            (CALLS_MAX, "alarms".into(), "no alarm fires")
+        } else if calls.of(id) >= CALLS_OF_ONE_MAX {
+            (CALLS_OF_ONE_MAX, format!("alarm `{id}`"), "it does not fire")
+        } else {
+            return None;
+        };
+        Some(format!("{count} requests of {whose} are unanswered, and {what} until one ends"))
+    }
+
+    /// Whether an alarm's handler is at work, or alarms are pending that have no date to fire at.
+    pub fn is_busy_with_alarms(&self) -> bool {
+        self.net.streams.owes_answer_to_alarm()
+            || !self.alarms.all.is_empty() && self.next_alarm().is_none()
+    }
+
+    fn open_calls(&self) -> OpenCalls {
+        let mut calls = OpenCalls::default();
+        for alarm in self.net.streams.alarm_calls() {
+            let own =
+                alarm.map(|it| calls.by_alarm.entry(it).and_modify(|it| *it += 1).or_insert(1));
+            calls.alarms += usize::from(own.is_none_or(|it| *it == 1));
+            calls.count += 1;
+        }
+        calls
+    }
+}
+
+/// The requests of alarms that the guest has not closed.
+#[derive(Default)]
+struct OpenCalls {
+    count: usize,
+    /// Of how many alarms they are.
+    alarms: usize,
+    by_alarm: BTreeMap<u64, usize>,
+}
+
+impl OpenCalls {
+    fn of(&self, id: &str) -> usize {
+        self.by_alarm.get(&hash_of_alarm(id)).copied().unwrap_or(0)
     }
 }
 

@@ -36,7 +36,7 @@ use self::entropy::Entropy;
 pub(crate) use self::entropy::{MAX_DRAW_BYTES, Seed};
 pub(crate) use self::error::Error;
 use self::fs::FileSystem;
-pub(crate) use self::fs::{AFTER_DOTS, Bundle, Inode, Kind, NameError, Open, Pages};
+pub(crate) use self::fs::{AFTER_DOTS, Bundle, Gathering, Inode, Kind, NameError, Open, Pages};
 pub use self::fs::{FILES_MEMORY, Files};
 pub(crate) use self::grants::Grants;
 use self::memory_limit::MemoryLimit;
@@ -156,7 +156,13 @@ impl Host {
             Record::AccountForRequests => self.net.streams.account_for_requests(),
             Record::Awaited(socket) => self.net.handle_wait(socket),
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
-            Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
+            Record::Copy { id, changes, gathering } => {
+                let has_placed = self.fs.copy_in(id, changes, gathering, self.clock.wall())?;
+                self.turns.has_copy_since_rest |= has_placed && gathering == Gathering::Unnamed;
+            }
+            Record::DropPartialFile(version) => self.fs.drop_partial_file(version),
+            Record::AlarmOfCall(alarm) => self.net.streams.name_alarm_call(alarm),
+            Record::Log(line) => self.log(line),
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
             Record::EgressWithoutResume(rules) => self.grant::<stored::RuleWithoutResume>(rules)?,
             Record::LastAttempts(rules) => self.end_attempts(rules)?,
@@ -179,9 +185,13 @@ impl Host {
     /// Nobody reads the answer to a closed request, so its failure goes into the guest's own log.
     fn log_notes(&mut self) {
         for note in self.net.streams.take_notes() {
-            let line = format!("driftwood: {note}\n");
-            self.console.write(Channel::Stderr, line.as_bytes(), self.console_time());
+            self.log(&note);
         }
+    }
+
+    fn log(&mut self, note: &str) {
+        let line = format!("driftwood: {note}\n");
+        self.console.write(Channel::Stderr, line.as_bytes(), self.console_time());
     }
 
     pub fn pass_logs_to_tap(&mut self) {
@@ -351,12 +361,24 @@ impl Host {
         stored::Addendum {
             watched: self.watched.store(),
             earlier_effects: self.turns.earlier_effects,
+            alarm_calls: self.net.streams.store_alarm_calls(),
+            partial_files: self.fs.store_partial_files(),
+            has_copy_since_rest: self.turns.has_copy_since_rest,
         }
     }
 
     /// Call it after [`Self::load_appendix`].
     pub fn load_addendum(&mut self, addendum: stored::Addendum) -> Result<(), Malformed> {
-        let stored::Addendum { watched, earlier_effects } = addendum;
+        let stored::Addendum {
+            watched,
+            earlier_effects,
+            alarm_calls,
+            partial_files,
+            has_copy_since_rest,
+        } = addendum;
+        self.net.streams.load_alarm_calls(alarm_calls)?;
+        self.fs.load_partial_files(partial_files)?;
+        self.turns.has_copy_since_rest = has_copy_since_rest;
         (self.watched, self.turns.earlier_effects) = (Convert::load(watched)?, earlier_effects);
         Ok(())
     }

@@ -42,6 +42,8 @@ pub(crate) struct Turns {
     /// Whether the last turn has had more than one input.
     pub is_joined: bool,
     pub is_waking: bool,
+    /// Whether `driftwood cp` has put anything in place since the guest was last at rest.
+    pub has_copy_since_rest: bool,
     /// How many chunks have followed the last one that ended with the guest at rest.
     pub chunks_since_rest: u64,
     /// How many have followed the rest before the last turn. Nothing, if that was another program's or code's.
@@ -66,6 +68,7 @@ impl Turns {
             }
             _ => 0,
         };
+        self.has_copy_since_rest &= self.chunks_since_rest > 0;
         self.chunks_since_turn.iter_mut().for_each(|it| *it = it.saturating_add(1));
     }
 
@@ -108,7 +111,7 @@ impl Turns {
 
 convert!(struct Turns as stored::Turns {
     last, rested_at, used, last_of_timer, is_joined, is_waking, chunks_since_rest, chunks_since_turn,
-} without { earlier_effects });
+} without { earlier_effects, has_copy_since_rest });
 convert!(struct Turn as stored::Turn { number, cause, at_ms, calls, took_ms });
 convert!(struct TurnNumber(u64));
 convert!(enum Cause as stored::Cause { Request, Message, Parent, Alarm, Timer, Stream, Start });

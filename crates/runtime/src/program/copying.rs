@@ -1,11 +1,13 @@
 //! Files that an operator copies in and out, while the guest goes on.
 
 use driftwood_image::PAGE_BYTES;
-use driftwood_protocol::copy::{Change, FORGOTTEN, Found, Mark, Reply, Request, Work};
+use driftwood_protocol::copy::{Change, FORGOTTEN, Found, Mark, REWOUND, Reply, Request, Work};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Program;
 use crate::Fault;
 use crate::format::{self, Convert, stored};
+use crate::host::{Gathering, Host};
 use crate::record::Record;
 use crate::recorder::Recorder;
 
@@ -31,7 +33,7 @@ impl Program {
         Ok(Reply { id, outcome })
     }
 
-    /// The same, unless it is a write that may have been made since `mark`, and forgotten. It also returns
+    /// The same, unless what has happened since `mark` is unknown or undone. It also returns
     /// the mark for the next request.
     pub fn copy_once(
         &mut self,
@@ -39,17 +41,31 @@ impl Program {
         mark: Option<Mark>,
     ) -> Result<(Reply, Option<Mark>), Fault> {
         self.check()?;
-        let is_unknown =
-            self.recorder.lock().state.host.fs.paged().zip(mark).is_some_and(|(files, mark)| {
-                files.copied_in(request.id).is_none() && !files.remembers_copies_since(mark)
-            });
-        let reply = match request.work {
-            Work::Write(_) if is_unknown => {
-                Reply { id: request.id, outcome: Err(FORGOTTEN.into()) }
-            }
-            _ => self.copy(request)?,
+        let objection =
+            mark.and_then(|it| objection_to(&request, it, &self.recorder.lock().state.host));
+        let reply = match objection {
+            Some(why) => Reply { id: request.id, outcome: Err(why.into()) },
+            None => self.copy(request)?,
         };
-        Ok((reply, self.recorder.lock().state.host.fs.paged().map(|files| files.copy_mark())))
+        let host = &self.recorder.lock().state.host;
+        let life = xxh3_64(host.spec().uid.as_bytes());
+        Ok((reply, host.fs.paged().map(|files| Mark { life, last_write: files.last_copy() })))
+    }
+}
+
+/// A rewind and an upgrade each give the program a new uid, but only new code goes on with the files as they were.
+fn objection_to(request: &Request, mark: Mark, host: &Host) -> Option<&'static str> {
+    let (files, spec) = (host.fs.paged()?, host.spec());
+    let mut lives = std::iter::once(&spec.uid).chain(&spec.predecessor);
+    if !lives.any(|uid| xxh3_64(uid.as_bytes()) == mark.life) {
+        return Some(REWOUND);
+    }
+    let is_known = |id| files.copied_in(id).is_some();
+    match request.work {
+        _ if is_known(mark.last_write) => None,
+        _ if !files.has_forgotten_copies() => (mark.last_write != 0).then_some(REWOUND),
+        Work::Write(_) if !is_known(request.id) => Some(FORGOTTEN),
+        _ => None,
     }
 }
 
@@ -72,7 +88,11 @@ fn carry_out(
             // An idle guest's clock stands still, and the files get their times from it.
             recorder.refresh_clock(true);
             let changes = format::encode::<Vec<(String, stored::Change)>>(&changes.store());
-            recorder.admit_own(Record::Copy { id, changes: &changes });
+            recorder.admit_own(Record::Copy {
+                id,
+                changes: &changes,
+                gathering: Gathering::Unnamed,
+            });
             carry_out(recorder, id, work, free_bytes)
         }
     }

@@ -125,6 +125,7 @@ impl Recorder {
         self.keep_waiting_users();
         self.admit_due_losses();
         self.serve_own_host();
+        self.drop_abandoned_files();
         self.set_outgoing_apart();
         // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
         // guest could read a time from before these inputs, and set a timer that fires early.
@@ -350,6 +351,7 @@ impl Recorder {
             .chain(absent)
             .chain(host.net.queue_deadline())
             .chain(self.alarm_deadline())
+            .chain(self.partial_file_deadline())
             .min())
         .filter(|_| !self.is_paused)
         .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))

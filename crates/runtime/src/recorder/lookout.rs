@@ -76,6 +76,7 @@ impl Lookout {
             is_unfinished: turns.under_way().is_some()
                 || host.exit_code().is_some() && is_in_last_turn,
             is_joined: turns.is_joined,
+            has_copy_since_rest: turns.has_copy_since_rest,
             alarms: host.alarms.pending().take(PENDING_MAX).collect(),
             watched: host.watched.clone(),
             rested_after: seen.chunks.saturating_sub(turns.chunks_since_rest),

@@ -10,6 +10,7 @@ mod live;
 mod lookout;
 mod notes;
 mod own_host;
+mod partial_files;
 mod question;
 mod replay;
 mod skimming;

@@ -168,12 +168,57 @@ fn a_crowd_of_alarms_leaves_room_for_users_and_is_listed_in_pages() {
     assert!(listed.eq(&ids));
 
     guest.world.advance(61 * MINUTE);
-    assert_eq!(guest.run_until_idle(), Step::Blocked { until: None }, "it must not spin");
+    let Step::Blocked { until: Some(at) } = guest.run_until_idle() else { panic!("no timer") };
+    assert!(at > guest.world.uptime(), "it must not spin");
     let user = guest.connect_user();
     guest.peer(user).sender.write(b"Driftwood-Alarm: user");
     let mut all = Vec::from_iter((0..5).flat_map(|_| rings(guest)));
     assert_eq!(all.remove(64), "user");
     assert_eq!(all, ids);
+}
+
+/// The ids of the alarms that have fired, whose requests stay unanswered.
+fn rings_unanswered(guest: &mut ScriptedGuest) -> Vec<String> {
+    let id =
+        |request: &str| request.split("Alarm: ").nth(1).unwrap().lines().next().unwrap().into();
+    calls(guest).iter().map(|(_, request)| id(request)).collect()
+}
+
+#[test]
+fn a_schedule_whose_handlers_wait_stops_at_its_limit_and_says_so_and_other_alarms_fire() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "ask", r#"{"cron": "* * * * *", "path": "/"}"#);
+    set(guest, "deadline", r#"{"at": "2027-01-15T09:30:00Z", "path": "/"}"#);
+    let mut fired = Vec::new();
+    for minute in 0..100 {
+        if minute == 70 {
+            guest.crash(Duration::ZERO);
+        }
+        guest.world.advance(MINUTE);
+        fired.extend(rings_unanswered(guest));
+    }
+    assert_eq!(fired, [vec!["ask"; 64], vec!["deadline"]].concat());
+    let log = guest.program.console(Default::default()).bytes;
+    assert!(String::from_utf8_lossy(&log).contains("64 requests of alarm `ask` are unanswered"));
+    let sleeper = guest.sleeper().unwrap();
+    assert!(sleeper.has_streams(), "its lifetime would end, though it has an alarm");
+    guest.replay_on(&guest.code).unwrap();
+}
+
+#[test]
+fn a_crowd_of_handlers_that_wait_only_slows_later_alarms_and_keeps_the_program_in_use() {
+    let guest = &mut ScriptedGuest::new();
+    (100..170).for_each(|id| set(guest, &id.to_string(), NINE));
+    assert!(!guest.sleeper().unwrap().has_streams());
+    guest.world.advance(61 * MINUTE);
+    assert_eq!(rings_unanswered(guest).len(), 64);
+    for id in 164..170 {
+        assert!(guest.sleeper().unwrap().has_streams());
+        let Step::Blocked { until: Some(at) } = guest.run_until_idle() else { panic!("no timer") };
+        guest.world.advance(at - guest.world.uptime());
+        assert_eq!(rings_unanswered(guest), [id.to_string()]);
+    }
+    assert!(guest.sleeper().unwrap().has_streams());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::Spec;
 use driftwood_protocol::copy::{Change, FORGOTTEN, Found, MODE_COOKIE, Piece, Request, Work};
 use driftwood_protocol::overlay::Overlay;
-use driftwood_runtime::{Fault, Program};
+use driftwood_runtime::{Fault, Program, Step, World};
 
 use crate::rig::{DISRUPTIONS, spec};
 use crate::scripted::*;
@@ -153,6 +153,70 @@ fn a_write_that_may_have_been_forgotten_is_not_made_again() {
         mark = next;
     }
     open(&mut guest, "tmp/job", 0, READ).unwrap_err();
+}
+
+/// Sends the mebibyte at `at` of a file that has `size` of them.
+fn send_piece(
+    guest: &mut ScriptedGuest,
+    path: &str,
+    version: u64,
+    at: u64,
+    size: u64,
+) -> Result<(), String> {
+    let bytes = vec![b'x'; 1 << 20].into();
+    let piece = Piece { version, size: size << 20, mode: 0o644, offset: at << 20, bytes };
+    let work = Work::Write(vec![(path.into(), Change::Piece(piece))]);
+    guest.program.copy(Request { id: version * 100 + at, work }).unwrap().outcome.map(drop)
+}
+
+fn names_in_tmp(guest: &mut ScriptedGuest) -> Vec<String> {
+    let work = Work::Read(vec![("/tmp".into(), 0)]);
+    match guest.program.copy(Request { id: 0, work }).unwrap().outcome.unwrap().remove(0) {
+        Found::Directory(names, _) => names,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_file_has_no_name_until_its_last_piece_has_come() {
+    under_every_disruption(|guest| {
+        for at in 0..3 {
+            assert_eq!(names_in_tmp(guest), [""; 0]);
+            send_piece(guest, "/tmp/a", 1, at, 3).unwrap();
+            guest.run_until_idle();
+            guest.crash(Duration::ZERO);
+        }
+        assert_eq!(names_in_tmp(guest), ["a"]);
+        let fd = open(guest, "tmp/a", 0, READ).unwrap();
+        assert!(guest.read(fd).unwrap().starts_with("xxx"));
+        guest.replay_on(&guest.code).unwrap();
+    });
+}
+
+#[test]
+fn a_file_that_lacks_a_piece_is_not_put_in_place() {
+    let guest = &mut ScriptedGuest::new();
+    send_piece(guest, "/tmp/a", 1, 0, 3).unwrap();
+    assert!(send_piece(guest, "/tmp/a", 1, 2, 3).unwrap_err().contains("copy it again"));
+    assert_eq!(names_in_tmp(guest), [""; 0]);
+}
+
+#[test]
+fn an_interrupted_copy_gives_its_room_to_the_next_and_in_the_end_to_the_program() {
+    let guest = &mut ScriptedGuest::new();
+    send_piece(guest, "/tmp/a", 1, 0, 20).unwrap();
+    send_piece(guest, "/tmp/a", 2, 0, 20).unwrap();
+    assert!(send_piece(guest, "/tmp/b", 3, 0, 20).unwrap_err().contains("no room"));
+    guest.world.advance(Duration::from_secs(10));
+    send_piece(guest, "/tmp/b", 4, 0, 20).unwrap();
+
+    let Step::Blocked { until: Some(at) } = guest.run_until_idle() else { panic!("no timer") };
+    guest.world.advance(at - guest.world.uptime());
+    assert_eq!(guest.run_until_idle(), Step::Blocked { until: None });
+    let fd = open(guest, "tmp/big", CREATE, WRITE).unwrap();
+    let written = (0..64).take_while(|_| guest.write_zeros(fd, 1 << 20) != Some(Err(NO_SPACE)));
+    assert_eq!(written.count(), 31);
+    guest.replay_on(&guest.code).unwrap();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::alarms::Doubts;
-use driftwood_protocol::copy::{Change, Request, Work};
+use driftwood_protocol::copy::{Change, REWOUND, Request, Work};
 use driftwood_protocol::fork::{Cut, ForkTerms};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::rewind::{FIRINGS_MAX, Sighting};
@@ -361,4 +361,48 @@ fn after_a_rewind_a_repeated_request_is_refused_only_if_the_program_has_had_it()
     rewind(guest, 1);
     assert!((1..200).all(|name| !serves(guest, claim(name, 2))));
     assert!(serves(guest, claim(200, 2)) && !serves(guest, claim(200, 1)));
+}
+
+fn make_directory(id: u64) -> Request {
+    Request { id, work: Work::Write(vec![(format!("/tmp/{id}"), Change::Directory)]) }
+}
+
+#[test]
+fn a_copy_is_seen_if_going_back_to_the_last_rest_would_drop_it() {
+    under_every_disruption(|guest| {
+        guest.run_until_idle();
+        guest.program.copy(make_directory(1)).unwrap().outcome.unwrap();
+        guest.run_until_idle();
+        let (_, fd) = accept(guest);
+        guest.run_until_idle();
+        assert!(!sight(guest, None).has_copy_since_rest);
+
+        guest.program.copy(make_directory(2)).unwrap().outcome.unwrap();
+        guest.run_until_idle();
+        guest.crash(Duration::ZERO);
+        guest.run_until_idle();
+        assert!(glimpse(guest, guest.chunks.len()).has_copy_since_rest);
+
+        guest.write(fd, ANSWER).unwrap();
+        guest.close(fd);
+        guest.run_until_idle();
+        assert!(!sight(guest, None).has_copy_since_rest);
+    });
+}
+
+#[test]
+fn a_copy_in_either_direction_does_not_go_on_across_a_rewind() {
+    let guest = &mut ScriptedGuest::new();
+    let read = || Request { id: 9, work: Work::Read(vec![("/tmp".into(), 0)]) };
+    guest.run_until_idle();
+    let (_, before) = guest.program.copy_once(read(), None).unwrap();
+    guest.connect_as(ANCHOR, Opening::Ingress);
+    guest.run_until_idle();
+    let (_, after) = guest.program.copy_once(make_directory(1), before).unwrap();
+    guest.run_until_idle();
+    rewind(guest, 1);
+    for (request, mark) in [(read(), before), (make_directory(2), after)] {
+        let (reply, _) = guest.program.copy_once(request, mark).unwrap();
+        assert_eq!(reply.outcome, Err(REWOUND.into()));
+    }
 }

@@ -215,4 +215,16 @@ pub(crate) enum Record<'a> {
     AccountForRequests,
     /// From level 5 on.
     RetireName,
+    /// From level 5 on. Holds what `Copy` does.
+    CopyUnnamed {
+        id: u64,
+        #[serde(with = "serde_bytes")]
+        changes: &'a [u8],
+    },
+    /// From level 5 on.
+    DropPartialFile(u64),
+    /// From level 5 on.
+    AlarmOfCall(u64),
+    /// From level 5 on.
+    Log(&'a str),
 }

@@ -21,6 +21,7 @@ use driftwood_protocol::FileLimits;
 pub(crate) use self::bundle::Bundle;
 pub use self::bundle::Files;
 pub(crate) use self::node::{Inode, Kind, Metadata};
+pub(crate) use self::paged::Gathering;
 use self::paged::Paged;
 pub(crate) use self::volume::Pages;
 use super::Error;
@@ -240,12 +241,38 @@ impl FileSystem {
         if let Storage::Paged(paged) = &self.storage { Some(paged) } else { None }
     }
 
-    pub(super) fn copy_in(&mut self, id: u64, changes: &[u8], now: u64) -> Result<(), Malformed> {
+    /// Returns whether it has put anything in place.
+    pub(super) fn copy_in(
+        &mut self,
+        id: u64,
+        changes: &[u8],
+        gathering: Gathering,
+        now: u64,
+    ) -> Result<bool, Malformed> {
         let Storage::Paged(paged) = &mut self.storage else {
             return Err(Malformed("nothing is copied into level 1's /tmp"));
         };
         let changes = format::decode_whole::<Vec<(String, stored::Change)>>(changes)?;
-        paged.copy_in(id, &Vec::load(changes)?, now);
+        Ok(paged.copy_in(id, &Vec::load(changes)?, gathering, now))
+    }
+
+    pub(super) fn drop_partial_file(&mut self, version: u64) {
+        if let Storage::Paged(paged) = &mut self.storage {
+            paged.abandon_partial_file(version);
+        }
+    }
+
+    pub(super) fn store_partial_files(&self) -> Vec<stored::PartialFile> {
+        self.paged().map(|it| it.partial_files.store()).unwrap_or_default()
+    }
+
+    pub(super) fn load_partial_files(
+        &mut self,
+        files: Vec<stored::PartialFile>,
+    ) -> Result<(), Malformed> {
+        if let Storage::Paged(paged) = &mut self.storage {
+            paged.partial_files = Convert::load(files)?;
+        }
         Ok(())
     }
 

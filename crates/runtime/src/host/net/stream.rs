@@ -41,6 +41,8 @@ pub(super) struct Stream {
     pub dialogue: Option<Box<Dialogue>>,
     /// Only a user's request that came in a turn has one, or a subscription of the guest's. It is stored in the checkpoint's appendix.
     pub reply: Option<Box<Reply>>,
+    /// The hash of the id of the alarm whose request it brings. It is stored in the checkpoint's addendum.
+    pub alarm: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +81,7 @@ impl Stream {
             notice: None,
             dialogue: None,
             reply: None,
+            alarm: None,
         }
     }
 
@@ -221,7 +224,7 @@ fn error_of(failure: Failure) -> Error {
 
 convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
-} without { announced, is_dialling, notice, reply });
+} without { announced, is_dialling, notice, reply, alarm });
 convert!(enum Place as stored::Place {
     Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent, Alarm,
 });

@@ -35,8 +35,7 @@ pub(crate) enum Ringing {
 impl Recorder {
     /// When to look at the next alarm. The guest's wall clock may be a little ahead of the real one.
     pub(in crate::recorder) fn alarm_deadline(&self) -> Option<Instant> {
-        let (_, Alarm { due_ms, .. }) =
-            self.next_alarm().filter(|_| self.ringing != Ringing::Waiting)?;
+        let (_, due_ms) = self.next_alarm().filter(|_| self.ringing != Ringing::Waiting)?;
         let wall_ns = due_ms.saturating_mul(1_000_000).saturating_add(WALL_JUMP_NS);
         Some(self.state.host.clock.instant_of_wall(wall_ns))
     }
@@ -46,20 +45,21 @@ impl Recorder {
         if self.ringing != Ringing::Free {
             self.ringing = Ringing::Barred;
         }
-        let may_wait = |it: &Alarm| it.due_ms > self.wall_ms() && !self.was_wall_set_forward();
-        if self.next_alarm().is_none_or(|(_, alarm)| may_wait(alarm)) {
+        let may_wait = |due_ms| due_ms > self.wall_ms() && !self.was_wall_set_forward();
+        if self.next_alarm().is_none_or(|(_, due_ms)| may_wait(due_ms)) {
             return;
         }
         self.refresh_clock(true);
         let now_ms = self.wall_ms().min(self.state.host.clock.wall() / 1_000_000);
-        while let Some((id, alarm)) = self.next_alarm().filter(|(_, it)| it.due_ms <= now_ms)
+        while let Some((id, _)) = self.next_alarm().filter(|(_, due_ms)| *due_ms <= now_ms)
             && self.has_room()
         {
             if !has_leave && self.state.host.turns.under_way().is_none() {
                 self.ringing = Ringing::Waiting;
                 return;
             }
-            let (id, alarm) = (&id.clone(), alarm.clone());
+            let id = &id.clone();
+            let alarm = self.state.host.alarms.get(id).expect("it is pending").clone();
             let request = format!(
                 "POST {} HTTP/1.1\r\nHost: localhost\r\nDriftwood-Alarm: {id}\r\n\
                  Content-Length: 0\r\nConnection: close\r\n\r\n",
@@ -71,6 +71,10 @@ impl Recorder {
                 None => self.admit_own(Record::RemoveAlarm { id }),
             }
             self.note_firings(&Firings::of(hash_of_alarm(id), now_ms).store());
+            self.admit_own(Record::AlarmOfCall(hash_of_alarm(id)));
+            if let Some(limit) = self.state.host.alarm_limit_reached_by(id) {
+                self.admit_own(Record::Log(&limit));
+            }
         }
     }
 
@@ -79,7 +83,7 @@ impl Recorder {
     }
 
     /// Old code that is giving its state fires none, since that state would not know of it.
-    fn next_alarm(&self) -> Option<(&String, &Alarm)> {
+    fn next_alarm(&self) -> Option<(&String, u64)> {
         let host = &self.state.host;
         host.next_alarm()
             .filter(|_| !self.holds_alarms)

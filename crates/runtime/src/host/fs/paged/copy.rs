@@ -1,12 +1,34 @@
 //! The host's end of `driftwood cp`.
 
-use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, MODE_COOKIE, Mark, Piece};
+use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, MODE_COOKIE, Piece};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{AFTER_DOTS, Error, Kind, NameError, Open, Operations, Paged};
 
 /// A write is repeated within seconds, and each `cp` has one under way.
 const WRITES_REMEMBERED: usize = 256;
+
+/// Where a file's pieces are until the last has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gathering {
+    /// In an ordinary file beside its path. Only journals of levels 2 to 4 have that.
+    UnderHiddenName,
+    /// In a [partial file](super::partial).
+    Unnamed,
+}
+
+/// Why a change was not made.
+pub(super) enum Failure {
+    Files(NameError),
+    /// The pieces before this one are not there.
+    Interrupted,
+}
+
+impl<E: Into<NameError>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Files(error.into())
+    }
+}
 
 impl Paged {
     /// What is at the first of `wanted`, and at as many more as fit in a reply.
@@ -22,15 +44,25 @@ impl Paged {
         Ok(found)
     }
 
-    /// Makes the changes of the request `id`, and remembers how that went.
-    pub fn copy_in(&mut self, id: u64, changes: &[(String, Change)], now: u64) {
+    /// Makes the changes of the request `id`, and remembers how that went. Returns whether any has put something
+    /// in place.
+    pub fn copy_in(
+        &mut self,
+        id: u64,
+        changes: &[(String, Change)],
+        gathering: Gathering,
+        now: u64,
+    ) -> bool {
+        let mut has_placed = false;
         let failure = changes.iter().find_map(|(path, change)| {
-            self.make_change(path, change, now).err().map(|why| complaint(path, why))
+            let made = self.make_change(path, change, gathering, now);
+            made.map(|is_placed| has_placed |= is_placed).err().map(|why| complaint(path, why))
         });
         // It is none of the guest's doing.
         self.take_workspace_change();
         self.copies.push_front((id, failure));
         self.copies.truncate(WRITES_REMEMBERED);
+        has_placed
     }
 
     /// How the request `id` went, if it has been carried out.
@@ -39,14 +71,14 @@ impl Paged {
         Some(failure.clone().map_or(Ok(()), Err))
     }
 
-    /// Names the present moment among the writes.
-    pub fn copy_mark(&self) -> Mark {
-        Mark(self.copies.front().map_or(0, |(id, _)| *id))
+    /// The id of the last write, or 0.
+    pub fn last_copy(&self) -> u64 {
+        self.copies.front().map_or(0, |(id, _)| *id)
     }
 
-    /// Whether [`Self::copied_in`] knows of every write since that moment.
-    pub fn remembers_copies_since(&self, Mark(last): Mark) -> bool {
-        self.copies.len() < WRITES_REMEMBERED || self.copied_in(last).is_some()
+    /// Whether there may have been writes that [`Self::copied_in`] does not know of.
+    pub fn has_forgotten_copies(&self) -> bool {
+        self.copies.len() >= WRITES_REMEMBERED
     }
 
     fn find(&self, path: &str, from: u64, room: &mut usize) -> Result<Found, Error> {
@@ -84,10 +116,17 @@ impl Paged {
         })
     }
 
-    fn make_change(&mut self, path: &str, change: &Change, now: u64) -> Result<(), NameError> {
+    /// Returns whether that is in place now.
+    fn make_change(
+        &mut self,
+        path: &str,
+        change: &Change,
+        gathering: Gathering,
+        now: u64,
+    ) -> Result<bool, Failure> {
         let root = self.root;
-        let dir = self.walk().place(root, path)?.dir;
-        let hidden = |version: u64| format!(".driftwood-cp-{version:016x}");
+        let place = self.walk().place(root, path)?;
+        let dir = place.dir;
         let (name, is_whole) = match change {
             Change::Directory | Change::DirectoryWithMode(_) => {
                 let exists = self
@@ -100,21 +139,27 @@ impl Paged {
                         self.set_mode(self.lookup(root, path, false)?, mode, now)?;
                     }
                 }
-                return Ok(());
+                return Ok(!exists);
             }
             Change::Symlink(target) => {
-                (hidden(now), self.symlink(target, dir, &hidden(now), now).map(|()| true))
+                (hidden_name(now), self.symlink(target, dir, &hidden_name(now), now).map(|()| true))
             }
             Change::Piece(piece) => {
-                (hidden(piece.version), self.add_piece(dir, &hidden(piece.version), piece, now))
+                let name = hidden_name(piece.version);
+                let is_whole = match gathering {
+                    Gathering::UnderHiddenName => self.add_piece(dir, &name, piece, now),
+                    Gathering::Unnamed => Ok(self.gather(place, piece, now)?),
+                };
+                (name, is_whole)
             }
         };
         let outcome = match is_whole {
-            Ok(false) => return Ok(()),
+            Ok(false) => return Ok(false),
             Ok(true) => self.rename((dir, &name), (root, path), now),
             Err(error) => Err(error.into()),
         };
-        outcome.inspect_err(|_| _ = self.remove_file(dir, &name, now))
+        outcome.inspect_err(|_| _ = self.remove_file(dir, &name, now))?;
+        Ok(true)
     }
 
     /// Returns whether the file is now whole. Its first piece takes room for all of it.
@@ -135,7 +180,16 @@ impl Paged {
     }
 }
 
-fn complaint(path: &str, error: NameError) -> String {
+pub(super) fn hidden_name(version: u64) -> String {
+    format!(".driftwood-cp-{version:016x}")
+}
+
+fn complaint(path: &str, failure: Failure) -> String {
+    let Failure::Files(error) = failure else {
+        return format!(
+            "{path:.300}: its first part was dropped, after a long pause or for another copy; copy it again"
+        );
+    };
     let why = match error {
         NameError::Other(Error::NoSpace) => {
             "there is no room for it; `[workspace]` in driftwood.toml has the limits"

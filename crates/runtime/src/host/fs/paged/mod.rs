@@ -6,6 +6,7 @@
 mod copy;
 mod import;
 mod names;
+mod partial;
 mod paths;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,8 @@ use std::sync::Arc;
 use driftwood_image::Mode;
 use driftwood_protocol::FileLimits;
 
+pub(crate) use self::copy::Gathering;
+use self::partial::PartialFile;
 use super::node::Content;
 use super::volume::{Area, BLOCK_BYTES, Node, Volume};
 use super::{
@@ -43,6 +46,8 @@ pub(crate) struct Paged {
     opens: BTreeMap<Inode, u64>,
     /// The latest writes of `driftwood cp`, newest first: each one's id, and why it failed.
     copies: VecDeque<(u64, Option<String>)>,
+    /// The files of which it has sent only a part. The one that has waited longest for more is first.
+    pub(super) partial_files: Vec<PartialFile>,
     /// The start of an [import](Operations::import). No checkpoint is taken before that is whole.
     arriving: Option<super::level_1::FileSystem>,
 }
@@ -76,6 +81,7 @@ impl Paged {
             volume,
             opens: BTreeMap::new(),
             copies: VecDeque::new(),
+            partial_files: Vec::new(),
             arriving: None,
         }
     }
@@ -339,5 +345,5 @@ impl Operations for Paged {
     }
 }
 
-convert!(struct Paged as stored::Paged { limits, used, root, volume, opens, copies } without { bundle, arriving }
+convert!(struct Paged as stored::Paged { limits, used, root, volume, opens, copies } without { bundle, partial_files, arriving }
     then |it: Self| require(it.limits.are_possible(), "its files have no possible limit").map(|()| it));

@@ -58,6 +58,19 @@ impl Paged {
         contents: &[u8],
         now: u64,
     ) -> Result<Node, Error> {
+        let node = self.create_unnamed(dir, kind, contents, now)?;
+        self.volume.insert(dir, name.as_bytes(), node.inode, now);
+        Ok(node)
+    }
+
+    /// It is charged for the name that it is to have in `dir`.
+    pub(super) fn create_unnamed(
+        &mut self,
+        dir: Node,
+        kind: Kind,
+        contents: &[u8],
+        now: u64,
+    ) -> Result<Node, Error> {
         self.charge(dir.area, NAME_CHARGE + dir.area.charge_for(contents.len() as u64))?;
         let mut node = self.volume.make_node(kind, &dir, now);
         if self.keeps_details() && dir.mode & super::SET_GROUP != 0 {
@@ -68,7 +81,6 @@ impl Paged {
         if !contents.is_empty() {
             self.volume.write(node, 0, contents, now);
         }
-        self.volume.insert(dir, name.as_bytes(), node.inode, now);
         Ok(node)
     }
 
@@ -165,7 +177,7 @@ impl Paged {
         std::mem::take(&mut self.opens).into_keys().for_each(|inode| self.free_if_orphan(inode));
     }
 
-    fn free(&mut self, node: Node) {
+    pub(super) fn free(&mut self, node: Node) {
         self.refund(node.area, node.area.charge_for(node.size).saturating_add(NAME_CHARGE));
         self.volume.free_node(node);
     }

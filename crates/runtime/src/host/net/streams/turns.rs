@@ -127,7 +127,7 @@ impl Stream {
     }
 
     /// A message counts while the guest has read all that there is of it, and the rest is to come.
-    fn is_unanswered(&self) -> bool {
+    pub(super) fn is_unanswered(&self) -> bool {
         let awaits_rest = |it: &Messages| {
             !it.is_between_messages()
                 && self.receiver.unread().is_empty()
