@@ -6,4 +6,7 @@
 
 **Cause.** Each file was renamed over whatever had its name. That is right below the top of a copy, where a program chooses the names, but the top is what the user typed.
 
-**Fix.** None yet.
+**Fix.** If the path that the user typed exists and is neither a directory nor a regular file, the copy is gathered in a temporary file and then written into it. It cannot be streamed, since a file that the program changes is begun again.
+A regular file that is replaced passes its permissions on. Below the top, links are still replaced and never followed.
+
+**Test.** `what_the_user_names_keeps_its_kind_and_its_permissions`.

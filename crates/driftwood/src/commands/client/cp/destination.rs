@@ -1,13 +1,16 @@
-//! The local place that files are copied to. Nothing is ever written through a link below it.
+//! The local place that files are copied to. Nothing is ever written through a link below it, since a program
+//! chooses those names.
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, symlinkat, unlinkat};
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, fchmod, mkdirat, openat, renameat, statat, symlinkat, unlinkat,
+};
 use rustix::io::Errno;
 
 /// Its methods take the names that lead from the top of the copy to something in it.
@@ -17,12 +20,20 @@ pub struct Destination {
     top: OsString,
     /// The user wrote a slash after that name.
     is_top_a_directory: bool,
+    /// The user has named a device, a pipe or a link, such as `/dev/stdout`. It is written to, and not replaced.
+    outlet: Option<PathBuf>,
 }
 
-/// A file under a hidden name, which is deleted unless it is finished.
+/// A file that is deleted unless it is finished.
 pub struct PartialFile {
     file: File,
-    hidden: Hidden,
+    goal: Goal,
+}
+
+enum Goal {
+    Rename(Hidden),
+    /// The file has no name. Nothing is written here until it is whole, since it may have to be begun again.
+    Outlet(PathBuf),
 }
 
 struct Hidden {
@@ -40,10 +51,13 @@ impl Destination {
             Some((parent, name)) if !path.is_dir() => (parent, name.to_owned()),
             _ => (&*path, own_name.unwrap_or(".").into()),
         };
+        let is_outlet = !path.is_dir() && path.symlink_metadata().is_ok_and(|it| !it.is_file());
+        let outlet = is_outlet.then(|| path.clone());
         Ok(Self {
             dir: File::open(dir).with_context(|| format!("cannot open {dir:?}"))?.into(),
             top,
             is_top_a_directory,
+            outlet,
         })
     }
 
@@ -62,17 +76,27 @@ impl Destination {
         hidden.reveal()
     }
 
-    /// Of `mode` it keeps what the umask allows, and nothing like set-user-ID.
+    /// Of `mode` it keeps what the umask allows, and nothing like set-user-ID. A file that it replaces
+    /// passes its own permissions on.
     pub fn begin_file(&self, names: &[&str], mode: u16) -> Result<PartialFile> {
         ensure!(
             !(names.is_empty() && self.is_top_a_directory),
             "there is no directory {:?}",
             self.top
         );
+        if let Some(outlet) = self.outlet.clone().filter(|_| names.is_empty()) {
+            let file = tempfile::tempfile().context("cannot make a temporary file")?;
+            return Ok(PartialFile { file, goal: Goal::Outlet(outlet) });
+        }
         let (hidden, mode) =
             (self.hide(names)?, Mode::from_raw_mode((mode & 0o777 | 0o400).into()));
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        Ok(PartialFile { file: openat(&hidden.dir, &hidden.name, flags, mode)?.into(), hidden })
+        let replaced = statat(&hidden.dir, &hidden.final_name, AtFlags::SYMLINK_NOFOLLOW).ok();
+        let replaced = replaced.filter(|it| FileType::from_raw_mode(it.st_mode).is_file());
+        let kept = replaced.map(|it| Mode::from_raw_mode(it.st_mode & 0o777));
+        let file = openat(&hidden.dir, &hidden.name, flags, kept.unwrap_or(mode))?;
+        kept.map_or(Ok(()), |mode| fchmod(&file, mode))?;
+        Ok(PartialFile { file: file.into(), goal: Goal::Rename(hidden) })
     }
 
     fn hide(&self, names: &[&str]) -> Result<Hidden> {
@@ -103,8 +127,16 @@ impl PartialFile {
         Ok(self.file.write_all(bytes)?)
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.hidden.reveal()
+    pub fn finish(mut self) -> Result<()> {
+        match self.goal {
+            Goal::Rename(hidden) => hidden.reveal(),
+            Goal::Outlet(path) => {
+                let outlet = File::options().write(true).truncate(true).open(&path);
+                let mut outlet = outlet.with_context(|| format!("cannot write to {path:?}"))?;
+                self.file.rewind()?;
+                Ok(std::io::copy(&mut self.file, &mut outlet).map(drop)?)
+            }
+        }
     }
 }
 

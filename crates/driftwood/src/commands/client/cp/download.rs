@@ -225,6 +225,29 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn what_the_user_names_keeps_its_kind_and_its_permissions() {
+        let dir = tempfile::tempdir().unwrap();
+        let [private, link, pipe] = ["private", "link", "pipe"].map(|it| dir.path().join(it));
+        fs::write(&private, "earlier").and(symlink(&private, &link)).unwrap();
+        fs::set_permissions(&private, fs::Permissions::from_mode(0o600)).unwrap();
+        for (version, to) in [(1, &link), (2, &private)] {
+            copy(to, |_, _| file(version, 0, 1)).await.unwrap();
+            assert_eq!(fs::read_to_string(&private).unwrap(), version.to_string());
+            assert!(
+                link.is_symlink() && private.metadata().unwrap().permissions().mode() == 0o100_600
+            );
+        }
+
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+        let mut reader = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+        copy(&pipe, |_, _| file(3, 0, 1)).await.unwrap();
+        assert!(!pipe.is_file());
+        let mut byte = [0];
+        std::io::Read::read_exact(&mut reader, &mut byte).unwrap();
+        assert_eq!(&byte, b"3");
+    }
+
+    #[tokio::test]
     async fn a_file_is_not_given_the_name_of_a_directory_that_is_missing() {
         let dir = tempfile::tempdir().unwrap();
         let missing = dir.path().join("missing/");
