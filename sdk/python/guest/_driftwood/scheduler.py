@@ -201,7 +201,7 @@ def _poll():
         soonest = min(soonest, deadline)
         for descriptor, events in descriptors.items():
             wanted[descriptor] = wanted.get(descriptor, 0) | events
-    timeout = 0 if ready else POLL_MAX_S if soonest == math.inf else soonest - _monotonic()
+    timeout = 0 if ready else math.inf if soonest == math.inf else soonest - _monotonic()
     try:
         found = poll(wanted, timeout)
     except Exception:
@@ -224,19 +224,20 @@ def _share(found, descriptors):
 
 def poll(descriptors, timeout):
     """Blocks every thread, and may return before the timeout."""
-    timeout = min(max(timeout, 0), POLL_MAX_S)
+    timeout = max(timeout, 0)
     if simulated and (ends := {it: end for it, end in tuple(simulated.items()) if it in descriptors}):
         found = [(it, events) for it, end in ends.items() if (events := end.ready_events() & descriptors[it])]
         return found + poll({it: descriptors[it] for it in descriptors if it not in ends}, 0 if found else timeout)
     if not descriptors:
         # WASI refuses to poll nothing.
         if timeout:
-            _sleep(timeout)
+            _sleep(min(timeout, POLL_MAX_S))
         return []
     poller = new_poll()
     for descriptor, events in descriptors.items():
         poller.register(descriptor, events)
-    return poller.poll(math.ceil(timeout * 1e3))
+    # The host takes any timeout for a timer, and a program that has one is never idle.
+    return poller.poll(None if timeout == math.inf else math.ceil(min(timeout, POLL_MAX_S) * 1e3))
 
 
 def _end_wait(thread, outcome):

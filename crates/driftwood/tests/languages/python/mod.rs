@@ -3,6 +3,7 @@
 mod cxx;
 mod dials;
 mod differential;
+mod idleness;
 mod libraries;
 mod sqlite;
 
