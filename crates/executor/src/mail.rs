@@ -91,7 +91,7 @@ pub enum Query {
 pub enum News {
     Status(Incarnation, Status),
     /// The checkpoint is durable, and no later record lies before this position.
-    Checkpointed(Incarnation, Checkpoint, Position, Option<u64>),
+    Checkpointed(Incarnation, Checkpoint, Position, Option<u64>, Option<ClockShift>),
     /// It is in a long computation, with this many chunks, all before this durable position.
     LongComputation(Incarnation, Position, u64),
     /// It has taken a sleeper over without waking it.

@@ -20,7 +20,7 @@ const FALLBACK_KEPT_FOR: Duration = Duration::from_secs(30);
 struct Entry {
     status: Status,
     confirmed: History,
-    unconfirmed: Option<(Checkpoint, Position, Option<u64>)>,
+    unconfirmed: Option<(Checkpoint, Position, Option<u64>, Option<ClockShift>)>,
     /// The position at which a long computation began, and the program's count of chunks there.
     computation: Option<(Position, u64)>,
     /// Set if it took a sleeper over, until the history says so.
@@ -32,8 +32,8 @@ struct Entry {
 
 impl Entry {
     fn checkpointed(&self, incarnation: Incarnation) -> Option<Report> {
-        let (checkpoint, from, waited_after) = self.unconfirmed.clone()?;
-        Some(Report::Checkpointed { incarnation, checkpoint, from, waited_after })
+        let (checkpoint, from, waited_after, shift) = self.unconfirmed.clone()?;
+        Some(Report::Checkpointed { incarnation, checkpoint, from, waited_after, shift })
     }
 
     /// A split waits for the checkpoint before it, which would undo it.
@@ -159,10 +159,12 @@ impl Roster {
         checkpoint: Checkpoint,
         from: Position,
         waited_after: Option<u64>,
+        shift: Option<ClockShift>,
     ) -> Option<Report> {
         let entry = self.entries.get_mut(&id)?;
         self.unsettled.insert(id);
-        (entry.unconfirmed, entry.computation) = (Some((checkpoint, from, waited_after)), None);
+        (entry.unconfirmed, entry.computation) =
+            (Some((checkpoint, from, waited_after, shift)), None);
         entry.ask_at = now + REPEAT_AFTER;
         entry.checkpointed(id)
     }
@@ -270,7 +272,7 @@ mod tests {
     #[test]
     fn watermarks_rise_only_once_the_controller_has_confirmed_a_checkpoint() {
         let (mut roster, mut history) = started();
-        roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None);
+        roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None, None);
         assert_eq!(watermarks(&mut roster, 100, 9), (10, 10));
 
         history.advance(checkpoint(5), Position(50));
@@ -297,7 +299,7 @@ mod tests {
     fn a_long_computation_stops_pinning_the_log_once_closed_spans_name_its_records() {
         let (mut roster, mut history) = started();
         let checkpointed =
-            roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None).unwrap();
+            roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None, None).unwrap();
         roster.handle_long_computation(NOW, ID, Position(60), 9);
         assert_eq!(roster.poll_reports(NOW, |_| 9), [checkpointed]);
         history.advance(checkpoint(5), Position(50));
@@ -317,7 +319,8 @@ mod tests {
     #[test]
     fn a_checkpoint_is_reported_until_it_is_confirmed() {
         let (mut roster, mut history) = started();
-        let report = roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None).unwrap();
+        let report =
+            roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None, None).unwrap();
         assert!(roster.handle_assign(NOW, ID, history.clone()).contains(&report));
         assert_eq!(roster.poll_reports(REPEAT_AFTER, |_| 9), [report]);
 

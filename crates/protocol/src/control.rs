@@ -387,6 +387,10 @@ pub enum Report {
         /// How many chunks the guest had when it last waited outside a turn.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         waited_after: Option<u64>,
+        /// Set if it is the draft that a sleeper was taken over with. The spans that it displaces are all that
+        /// says how long the program has slept, so it is [adopted](History::adopt) in the same commit.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shift: Option<ClockShift>,
     },
     /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by
     /// `Saved`, once the store's copy of the latest checkpoint has been verified.

@@ -101,11 +101,11 @@ impl Cluster {
             Report::Status(incarnation, status) if self.fleet.is_current(boot, incarnation) => {
                 self.handle_status(boot, incarnation.program, status);
             }
-            Report::Checkpointed { incarnation, checkpoint, from, waited_after }
+            Report::Checkpointed { incarnation, checkpoint, from, waited_after, shift }
                 if self.fleet.is_current(boot, incarnation) =>
             {
                 let checkpoint = Some((checkpoint, from));
-                let deferred = Deferred { checkpoint, waited_after, ..Deferred::default() };
+                let deferred = Deferred { checkpoint, waited_after, shift, ..Deferred::default() };
                 self.handle_checkpointed(boot, incarnation.program, deferred);
             }
             Report::Adopted(incarnation, shift) if self.fleet.is_current(boot, incarnation) => {

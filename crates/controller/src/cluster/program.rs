@@ -301,7 +301,7 @@ impl Cluster {
         let watermarks =
             self.fleet.executor(owner).map(|it| it.vitals.watermarks).unwrap_or_default();
         let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let Deferred { checkpoint, waited_after, adoption, drop_fallback } =
+        let Deferred { checkpoint, waited_after, shift, adoption, drop_fallback } =
             std::mem::take(&mut program.deferred);
         if checkpoint.is_none() && adoption.is_none() && !drop_fallback {
             return;
@@ -319,6 +319,7 @@ impl Cluster {
         let advanced = checkpoint.map(|(it, from)| Ok(history.advance(history.admit(it)?, from)));
         let is_new = advanced == Some(Ok(true));
         if is_new {
+            shift.into_iter().for_each(|shift| history.adopt(shift));
             history.turn_began_after =
                 waited_after.filter(|it| *it < history.latest.checkpoint.chunks);
             displaced

@@ -270,8 +270,8 @@ impl Supervisor {
             }
             News::Idle(..) => return,
             News::Storable(id) => Some(Report::Storable(id)),
-            News::Checkpointed(id, checkpoint, from, waited_after) => {
-                self.roster.handle_checkpoint(now, id, checkpoint, from, waited_after)
+            News::Checkpointed(id, checkpoint, from, waited_after, shift) => {
+                self.roster.handle_checkpoint(now, id, checkpoint, from, waited_after, shift)
             }
             News::LongComputation(id, at, chunks) => {
                 return self.roster.handle_long_computation(now, id, at, chunks);

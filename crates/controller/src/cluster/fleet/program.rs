@@ -89,6 +89,8 @@ pub enum Activity {
 pub struct Deferred {
     pub checkpoint: Option<(Checkpoint, Position)>,
     pub waited_after: Option<u64>,
+    /// What is to be adopted with the checkpoint.
+    pub shift: Option<ClockShift>,
     pub adoption: Option<ClockShift>,
     pub drop_fallback: bool,
 }

@@ -33,8 +33,10 @@ fn checkpoint(world: &mut World, serial: u64) -> Layer {
     let layer = Layer { epoch: incarnation.epoch, serial, tag: Tag::NONE, bytes: 1 };
     let checkpoint = Checkpoint { layers: vec![layer], chunks: 10 * serial };
     let from = world.nodes[&owner].vitals.durable;
-    world
-        .report(&owner, Report::Checkpointed { waited_after: None, incarnation, checkpoint, from });
+    world.report(
+        &owner,
+        Report::Checkpointed { waited_after: None, shift: None, incarnation, checkpoint, from },
+    );
     world.pass(secs(1));
     layer
 }

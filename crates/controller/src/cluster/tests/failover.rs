@@ -465,3 +465,27 @@ fn a_slow_replay_is_a_problem_until_it_ends_and_is_never_given_up_on() {
     world.report(&owner, Report::Status(incarnation, Status::Running(Default::default())));
     assert!(!world.has_problem("replay"));
 }
+
+#[test]
+fn a_sleepers_inherited_draft_and_the_time_that_it_has_slept_are_saved_in_one_commit() {
+    use driftwood_protocol::control::Report;
+    use driftwood_protocol::{Checkpoint, ClockShift, Layer, Tag};
+
+    let mut world = World::with_programs(2, 2, 1);
+    let draft = Layer { epoch: world.incarnation("p0").epoch, serial: 9, tag: Tag::NONE, bytes: 1 };
+    world.command(crate::Command::Migrate("p0".into(), Default::default())).unwrap();
+    let (incarnation, heir) = (world.incarnation("p0"), world.owner("p0"));
+    let shift = Some(ClockShift { epoch: incarnation.epoch, ns: 60_000_000_000 });
+    let (checkpoint, from) =
+        (Checkpoint { layers: vec![draft], chunks: 1 }, world.nodes[&heir].vitals.durable);
+    world.report(
+        &heir,
+        Report::Checkpointed { incarnation, checkpoint, from, waited_after: None, shift },
+    );
+    world.pass(secs(5));
+    let latest = world.inspect("p0").history.latest;
+    assert_eq!(
+        (latest.checkpoint.layers, latest.spans.len(), latest.clock_shift),
+        (vec![draft], 1, shift)
+    );
+}

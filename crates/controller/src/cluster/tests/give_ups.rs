@@ -79,8 +79,13 @@ fn a_record_that_fits_in_no_commit_holds_up_no_other() {
         .map(|serial| Layer { epoch: Epoch(1), serial, tag: Tag(rand::random()), bytes: 1 })
         .collect();
     let (incarnation, checkpoint) = (world.incarnation("p0"), Checkpoint { layers, chunks: 1 });
-    let report =
-        Report::Checkpointed { waited_after: None, incarnation, checkpoint, from: Position(0) };
+    let report = Report::Checkpointed {
+        waited_after: None,
+        shift: None,
+        incarnation,
+        checkpoint,
+        from: Position(0),
+    };
     world.report(&world.owner("p0"), report);
     world.pass(secs(2));
     assert!(world.has_problem("no room in one commit for programs/"));

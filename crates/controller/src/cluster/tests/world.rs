@@ -560,7 +560,7 @@ impl World {
         let from = self.nodes[&owner].vitals.durable;
         self.report(
             &owner,
-            Report::Checkpointed { waited_after: None, incarnation, checkpoint, from },
+            Report::Checkpointed { waited_after: None, shift: None, incarnation, checkpoint, from },
         );
         layers
     }

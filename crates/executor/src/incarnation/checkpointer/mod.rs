@@ -217,11 +217,17 @@ impl Checkpointer {
         self.draft.take_if(|it| it.moment == top);
         let from = if top.epoch == self.span.epoch { resume.from } else { self.span.from };
         let id = Incarnation { program: self.program, epoch: self.span.epoch };
+        let shift = self.shift.filter(|_| top.epoch < self.span.epoch);
         actions.extend([
             Action::BuildOn(self.checkpoint.layers.clone()),
-            Action::Tell(News::Checkpointed(id, self.checkpoint.clone(), from, self.waited_after)),
+            Action::Tell(News::Checkpointed(
+                id,
+                self.checkpoint.clone(),
+                from,
+                self.waited_after,
+                shift,
+            )),
         ]);
-        let shift = self.shift.filter(|_| top.epoch < self.span.epoch);
         actions.extend(shift.map(|shift| Action::Tell(News::Adopted(id, shift))));
         self.replace_if_lost();
         self.hurry = self.hurry.filter(|(chunks, _)| self.covering(*chunks).is_none());

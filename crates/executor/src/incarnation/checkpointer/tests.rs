@@ -133,8 +133,11 @@ fn a_sleepers_heir_stores_its_draft_and_only_then_lets_the_old_logs_go() {
     let layers = rig.begin_store();
     assert!(rig.actions.is_empty());
     rig.finish_store(layers);
-    let [_, Action::Tell(News::Checkpointed(_, _, from, _)), Action::Tell(News::Adopted(..))] =
-        rig.actions.make_contiguous()
+    let [
+        _,
+        Action::Tell(News::Checkpointed(_, _, from, _, Some(_))),
+        Action::Tell(News::Adopted(..)),
+    ] = rig.actions.make_contiguous()
     else {
         panic!("{:?}", rig.actions)
     };
