@@ -6,4 +6,6 @@
 
 **Cause.** The leader kept the sooner of two deadlines, so that a repeat of one call could not put it off. It did not tell a repeat from a new call.
 
-**Fix.** None yet.
+**Fix.** The first try of a call that names a deadline replaces the one that stands. A repeat does not, and nor does a request without `Driftwood-Call`, which may be one: a client that polls by repeating its request would otherwise put the deadline off for ever.
+
+**Test.** `only_a_new_call_puts_a_drains_deadline_off`.

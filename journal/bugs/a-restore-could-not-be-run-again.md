@@ -6,4 +6,7 @@
 
 **Cause.** The last step forgot which backup was being restored, and the command waits for the modules only after that.
 
-**Fix.** None yet.
+**Fix.** The settings keep the id of the restored backup. For that id the command sends nothing, waits for the modules and prints its summary.
+The first command that changes a program, an app or a secret forgets the id, so that a restore weeks later does not claim to have brought the old state back.
+
+**Test.** `a_restore_that_has_finished_can_be_run_again_until_something_is_changed`.

@@ -6,4 +6,8 @@
 
 **Cause.** A rewind sets the console's offset back. The API answered with the larger of the two offsets, and the command noticed only jumps forward.
 
-**Fix.** None yet.
+**Fix.** Each answer has a header that changes with a rewind. The command then says that the program was rewound, and prints the log again from its start. Comparing offsets is not enough, since new output may pass the old offset between two polls.
+
+**Test.** `following_a_log_shows_what_is_printed_after_a_rewind`.
+
+**Cost.** What was printed before the moment is shown twice, because the leader does not know the moment's offset.

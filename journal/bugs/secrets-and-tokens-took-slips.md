@@ -6,4 +6,9 @@
 
 **Cause.** Only the command line checked for an empty value, one message stood for every byte that a header cannot hold, a host's pattern allowed a comma, and an empty list of apps stood for all.
 
-**Fix.** None yet.
+**Fix.** The leader refuses a value that is empty or only spaces, and names a character that a header cannot hold. The command strips a byte order mark. A host with a comma is refused, but a stored one still loads.
+An empty `apps` is refused, and a manifest's line ends are made plain before it is parsed.
+
+**Test.** `a_value_that_no_server_could_want_is_refused_with_its_cause`, `text_that_would_match_nothing_is_refused`, `an_empty_list_of_apps_does_not_stand_for_all` and `a_manifests_line_ends_are_no_part_of_its_strings`. The byte order mark has none.
+
+**Cost.** The command line of 0.5.0 sends an empty `apps`, so it cannot make a token for all apps in a newer cluster.

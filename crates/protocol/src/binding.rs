@@ -59,8 +59,20 @@ impl FromStr for HostPattern {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if text.contains(',') {
+            return Err(format!("`{text}` is not one host; give each by itself"));
+        }
+        text.to_owned().try_into()
+    }
+}
+
+/// For one that is stored. Until level 4, that could have a comma.
+impl TryFrom<String> for HostPattern {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
         let parse = |url: String| url.parse::<Target>().ok().filter(|_| !text.contains('*'));
-        let whole = parse(text.to_owned()).map(|to| to.to_string());
+        let whole = parse(text.clone()).map(|to| to.to_string());
         let with_port = || Some(parse(format!("tcp://{text}"))?.authority());
         let bare =
             || Some(parse(format!("tcp://{text}:1"))?.authority().strip_suffix(":1")?.to_owned());
@@ -70,14 +82,6 @@ impl FromStr for HostPattern {
                  `https://api.example.com`"
             )
         })
-    }
-}
-
-impl TryFrom<String> for HostPattern {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
     }
 }
 
@@ -113,7 +117,9 @@ mod tests {
 
     #[test]
     fn text_that_would_match_nothing_is_refused() {
-        for text in ["", "*.test", "a.test/v1", "a b", "a.test:70000", "ftp://a.test"] {
+        for text in
+            ["", "*.test", "a.test/v1", "a b", "a.test,b.test", "a.test:70000", "ftp://a.test"]
+        {
             assert!(text.parse::<HostPattern>().is_err(), "{text}");
         }
     }

@@ -73,6 +73,8 @@ pub struct Console {
     pub bytes: Bytes,
     /// Whether that was the last.
     pub has_ended: bool,
+    /// It differs after each rewind, which sets the offsets back.
+    pub rewind: String,
 }
 
 /// The program that a command is for: one that has been seen, or whichever has a name when the
@@ -455,7 +457,8 @@ impl Client {
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         let [from, next] = [OFFSET_HEADER, END_HEADER]
             .map(|name| header(name).and_then(|offset| offset.parse().ok()).map_or(from, Offset));
-        Ok(Console { from, next, bytes, has_ended: header(ENDED_HEADER) == Some("true") })
+        let rewind = header(super::REWIND_HEADER).unwrap_or_default().to_owned();
+        Ok(Console { from, next, bytes, has_ended: header(ENDED_HEADER) == Some("true"), rewind })
     }
 
     /// Returns once the node is safe to kill.

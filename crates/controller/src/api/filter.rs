@@ -342,7 +342,7 @@ macro_rules! whole_for_the_clusters_grant {
 
 whole_for_the_clusters_grant!(AuditEntry, IssuedToken, KeyView, KeysView, Token);
 // For replays and backups.
-whole_for_the_clusters_grant!(Assignment, Catalog, Page, Position, bool);
+whole_for_the_clusters_grant!(Assignment, Catalog, Page, Position, crate::backup::RestoreStage);
 
 #[cfg(test)]
 mod tests {

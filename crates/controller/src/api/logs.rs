@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use super::replay::store_refusal;
 use super::routes::Which;
-use super::{Api, END_HEADER, ENDED_HEADER, OFFSET_HEADER};
+use super::{Api, END_HEADER, ENDED_HEADER, OFFSET_HEADER, REWIND_HEADER};
 use crate::view::{Refusal, RefusalKind};
 use crate::{Answer, Command, stored_console};
 
@@ -32,6 +32,9 @@ pub async fn logs(
     Query(which): Query<Which>,
     Query(LogsQuery { from, timestamps }): Query<LogsQuery>,
 ) -> Result<Response, Refusal> {
+    // It is read first, so that a rewind in between shows in the next answer.
+    let own_name = name.clone();
+    let rewind = api.handle.read(move |it| it.rewind_digest_of(&own_name)).await?;
     let (excerpt, has_ended) =
         match api.handle.command(which.only(Command::ReadConsole(name.clone(), from))).await? {
             Answer::ConsoleStored(id, uid) => {
@@ -51,6 +54,7 @@ pub async fn logs(
         (OFFSET_HEADER, excerpt.from.max(from).to_string()),
         (END_HEADER, excerpt.end().max(from).to_string()),
         (ENDED_HEADER, has_ended.to_string()),
+        (REWIND_HEADER, format!("{rewind:x}")),
     ];
     Ok((headers, if timestamps { with_times(&excerpt) } else { excerpt.bytes }).into_response())
 }

@@ -62,6 +62,8 @@ const OFFSET_HEADER: &str = "driftwood-offset";
 const END_HEADER: &str = "driftwood-next-offset";
 /// Whether the program has ended, so that no more will follow.
 const ENDED_HEADER: &str = "driftwood-ended";
+/// It differs after each rewind, which sets the offsets back.
+const REWIND_HEADER: &str = "driftwood-rewind";
 /// Any unique text, the same in every try of one command.
 const CALL_HEADER: &str = "driftwood-call";
 /// In an answer to a request with that header: what the next try should carry under this name.

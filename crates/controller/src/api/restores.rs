@@ -18,7 +18,7 @@ use super::replay::{check_key, store_refusal};
 use super::routes::{Done, Reply, parse};
 use super::{Api, Client};
 use crate::Command;
-use crate::backup::{Catalog, OBJECTS_AT_ONCE, SavedProgram};
+use crate::backup::{Catalog, OBJECTS_AT_ONCE, RestoreStage, SavedProgram};
 use crate::cluster::RestoreStep;
 use crate::records::to_json;
 use crate::view::Refusal;
@@ -106,7 +106,7 @@ impl Api {
     }
 }
 
-pub async fn check(Extension(api): Extension<Api>, Path(id): Path<String>) -> Reply<bool> {
+pub async fn check(Extension(api): Extension<Api>, Path(id): Path<String>) -> Reply<RestoreStage> {
     api.handle.read(move |it| it.check_may_restore(&id)).await?.map(Filtered)
 }
 
@@ -175,8 +175,8 @@ pub async fn finish(Extension(api): Extension<Api>, Path(id): Path<String>) -> D
 }
 
 impl Client {
-    /// Whether an earlier attempt has stored all objects. It fails if the cluster cannot take this backup.
-    pub(crate) async fn check_may_restore(&self, id: &str) -> Result<bool, Refusal> {
+    /// How far earlier attempts have got. It fails if the cluster cannot take this backup.
+    pub(crate) async fn check_may_restore(&self, id: &str) -> Result<RestoreStage, Refusal> {
         self.get(&format!("/v1/restores/{id}")).await
     }
 

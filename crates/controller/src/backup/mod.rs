@@ -27,6 +27,7 @@ pub use self::archive::{Archive, Repository};
 pub use self::contents::Summary;
 pub(crate) use self::contents::{Catalog, Page, SavedProgram};
 pub use self::create::create;
+pub(crate) use self::restore::RestoreStage;
 pub use self::restore::{restore, verify};
 pub(crate) use self::transfers::OBJECTS_AT_ONCE;
 use crate::api::Client;

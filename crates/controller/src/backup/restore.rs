@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_protocol::Boot;
+use serde::{Deserialize, Serialize};
 
 use super::contents::{Manifest, Section, unpack};
 use super::logs::{LogCopy, Relocation};
@@ -13,6 +14,15 @@ use crate::view::RefusalKind::{Invalid, NotFound};
 
 /// How often to begin an upload, of which each new leader has nothing.
 const ATTEMPTS: usize = 5;
+
+/// How far earlier attempts have got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStage {
+    LacksObjects,
+    HasObjects,
+    /// Only the modules may still have to be compiled.
+    Finished,
+}
 
 /// Reads every byte of a backup, and fails if any is missing or has changed.
 pub async fn verify(archive: &Archive, progress: &Progress) -> Result<Summary, Refusal> {
@@ -37,15 +47,17 @@ pub async fn restore(
     let (id, manifest) = (archive.id(), archive.manifest().await?);
     let restore = Restore { client, archive, progress };
     check_format_level(client).await?;
-    let has_objects = client.check_may_restore(id).await?;
-    if !has_objects {
+    let stage = client.check_may_restore(id).await?;
+    if stage == RestoreStage::LacksObjects {
         verify(archive, progress).await?;
         client.begin_restore(id).await?;
         restore.send_objects(&manifest.objects).await?;
     }
-    let relocation = restore.send_logs(&manifest.logs).await?;
-    restore.send_records(&manifest, &relocation).await?;
-    client.restore_catalog(id, &manifest.catalog).await?;
+    if stage != RestoreStage::Finished {
+        let relocation = restore.send_logs(&manifest.logs).await?;
+        restore.send_records(&manifest, &relocation).await?;
+        client.restore_catalog(id, &manifest.catalog).await?;
+    }
     progress.begin("compiling modules", 1);
     client.finish_restore(id, manifest.catalog.apps.len()).await.map(|()| manifest.summary)
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::{ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::control::{ChildAction, ChildAnswer, ChildRequest, Outcome};
 
 use super::Cluster;
 use super::child_requests::{Request, Standing, Step};
@@ -140,10 +140,18 @@ impl Cluster {
         Ok(())
     }
 
-    /// Whether the child has no parent but one that has `failed`.
+    /// Whether the child has no parent but one that has `failed`, or that can never run again.
     fn may_adopt(&self, id: ProgramId, failed: Option<ProgramId>) -> bool {
         self.fleet.program(id).is_some_and(|it| !it.removed && !it.record.is_dismissed)
-            && self.families.parent(id).is_none_or(|parent| Some(parent) == failed)
+            && self
+                .families
+                .parent(id)
+                .is_none_or(|parent| Some(parent) == failed || self.has_ended_for_good(parent))
+    }
+
+    fn has_ended_for_good(&self, id: ProgramId) -> bool {
+        let outcome = self.fleet.program(id).and_then(|it| it.saved.as_ref()?.outcome.as_ref());
+        outcome.is_some_and(|it| !matches!(it, Outcome::Failed(_) | Outcome::Diverged(_)))
     }
 
     /// The new parent goes on remembering the child. Records are saved in the order of their ids, and a

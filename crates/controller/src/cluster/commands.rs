@@ -208,9 +208,7 @@ impl Cluster {
     }
 
     pub(super) fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
-        if command.would_disturb_restore() {
-            self.check_not_restoring()?;
-        }
+        self.admit_beside_restore(&command)?;
         match command {
             Command::Backup(step) => self.step_backup(request, step),
             Command::Restore(backup, step) => self.step_restore(backup, step),
@@ -498,6 +496,13 @@ impl Cluster {
             self.drain_changed(name, "is being drained");
         }
         Ok(())
+    }
+
+    pub(super) fn put_off_deadline(&mut self, name: &str, within_ms: u64) {
+        let deadline_ms = self.now_ms().saturating_add(within_ms);
+        if self.settings.put_off_deadline(name, deadline_ms, &mut self.unsaved) {
+            self.drain_changed(name, "is being drained by a later deadline");
+        }
     }
 
     pub(super) fn check_somewhere_to_go(&self, name: &str) -> Result<(), Refusal> {

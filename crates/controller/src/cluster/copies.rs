@@ -32,8 +32,9 @@ impl Cluster {
             return Err(Invalid.because("this is no request of this version's `driftwood cp`"));
         }
         if program.record.outcome.is_some() {
-            let help =
-                format!("if it has failed, `driftwood fork {name} --name NEW` has its files");
+            let help = format!(
+                "if it has failed, `driftwood fork {name} --name NEW` has its files; stop that fork afterwards, since it has the children while it runs"
+            );
             return Err(Conflict.because(format!("`{name}` has ended")).help(help));
         }
         if program.long_sleep().is_some() {

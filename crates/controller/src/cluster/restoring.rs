@@ -13,7 +13,7 @@ use super::fleet::Program;
 use super::goals::Goal;
 use super::secrets::ClusterSecrets;
 use super::{Cluster, Command};
-use crate::backup::{Catalog, SavedProgram};
+use crate::backup::{Catalog, RestoreStage, SavedProgram};
 use crate::check_name;
 use crate::records::{Key, Revisions, Secrets};
 use crate::view::Refusal;
@@ -58,7 +58,9 @@ impl Cluster {
         match step {
             RestoreStep::Begin if is_restoring.is_ok() => {}
             RestoreStep::Begin => {
-                self.check_may_restore(&backup)?;
+                if self.check_may_restore(&backup)? == RestoreStage::Finished {
+                    return is_restoring.map(|()| Goal::Restored);
+                }
                 self.settings.set_restoring(Some(backup), &mut self.unsaved);
                 self.record_event(subject, "is being restored");
             }
@@ -96,12 +98,12 @@ impl Cluster {
         })
     }
 
-    /// Refuses unless the cluster has never been used, or is in the middle of restoring this backup. Says
-    /// whether that has got as far as the records.
+    /// Refuses unless the cluster has never been used, or has only restored all or some of this backup. Says
+    /// how far that has got.
     ///
     /// To be empty is not enough. The deletion of a removed program or module may still be on its way, and
     /// the backup's have the same ids.
-    pub(crate) fn check_may_restore(&self, backup: &str) -> Result<bool, Refusal> {
+    pub(crate) fn check_may_restore(&self, backup: &str) -> Result<RestoreStage, Refusal> {
         check_name("a backup", backup)?;
         let has_records = self.fleet.next_id() > ProgramId(1) || !self.apps.deployed().is_empty();
         let is_used = has_records
@@ -112,10 +114,14 @@ impl Cluster {
             Some(other) if other != backup => Err(Conflict
                 .because(format!("this cluster is in the middle of restoring backup {other}"))
                 .help(format!("finish that with `--id {other}`, or start a new cluster"))),
+            None if self.settings.record().restored.as_deref() == Some(backup) => {
+                Ok(RestoreStage::Finished)
+            }
             None if is_used => Err(Conflict
                 .because("this cluster is not empty: it has, or has had, programs, apps or secrets")
                 .help("restore into a new cluster, with stores of its own")),
-            _ => Ok(has_records),
+            _ if has_records => Ok(RestoreStage::HasObjects),
+            _ => Ok(RestoreStage::LacksObjects),
         }
     }
 
@@ -124,6 +130,17 @@ impl Cluster {
             true => Ok(()),
             false => Err(Conflict.because(format!("backup {backup:.100} is not being restored"))),
         }
+    }
+
+    /// After a command that changes what was restored, the restore cannot be run again.
+    pub(super) fn admit_beside_restore(&mut self, command: &Command) -> Result<(), Refusal> {
+        if command.would_disturb_restore() {
+            self.check_not_restoring()?;
+            if command.is_change() {
+                self.settings.forget_restored(&mut self.unsaved);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn check_not_restoring(&self) -> Result<(), Refusal> {

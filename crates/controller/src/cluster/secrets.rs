@@ -219,8 +219,13 @@ fn counted_bytes(secrets: &Secrets) -> usize {
 
 pub fn check_secret(name: &str, value: &Secret) -> Result<(), Refusal> {
     check_name("a secret", name)?;
-    let problem = "a secret goes into HTTP headers, so it cannot hold a line break";
-    http::HeaderValue::from_str(&value.0).map(drop).map_err(|_| Invalid.because(problem))
+    let problem = match value.0.chars().find(|it| !matches!(it, ' '..='~' | '\t')) {
+        Some('\r' | '\n') => "a line break".to_owned(),
+        Some(other) => format!("the character U+{:04X}", u32::from(other)),
+        None if value.0.trim().is_empty() => return Err(Invalid.because("the value is empty")),
+        None => return Ok(()),
+    };
+    Err(Invalid.because(format!("a secret goes into HTTP headers, so it cannot hold {problem}")))
 }
 
 /// The binding once `app` has named the secret for `targets`, or the first target that it forbids.

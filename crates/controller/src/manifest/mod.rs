@@ -89,8 +89,9 @@ impl FromStr for Manifest {
             return Err(invalid(format!("the manifest is over {MANIFEST_BYTES_MAX} bytes"))
                 .help("put bulky data in a directory, and name that with `files`"));
         }
-        let manifest: Self =
-            toml::from_str(text).map_err(|error| invalid(error.to_string().trim_end()))?;
+        // A string of several lines means the same, whichever line ends the file was checked out with.
+        let manifest: Self = toml::from_str(&text.replace("\r\n", "\n"))
+            .map_err(|error| invalid(error.to_string().trim_end()))?;
         check_name("an app", &manifest.name)?;
         check_env(&manifest.env)?;
         check_args(&manifest.args)?;

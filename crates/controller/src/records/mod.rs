@@ -255,6 +255,9 @@ pub struct Settings {
     /// The id of the backup that is being restored. Until that is over, nothing runs or is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restoring: Option<String>,
+    /// The same once that is over, until a command changes a program, an app or a secret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<String>,
 }
 
 /// What a later leader must know to release one of the cluster's ports.

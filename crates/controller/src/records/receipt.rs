@@ -23,6 +23,9 @@ pub struct Receipt {
     pub was_refused: bool,
     /// Receipts up to this serial may be gone.
     pub forgotten_until: u64,
+    /// If a rewind would undo the command, a digest of the last that its program had had. Level 4 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_rewind: Option<u64>,
 }
 
 impl Receipt {
@@ -38,6 +41,7 @@ impl Receipt {
             made: next()?,
             was_refused: entry.refusal.is_some(),
             forgotten_until: 0,
+            last_rewind: None,
         })
     }
 

@@ -66,12 +66,18 @@ pub struct TokenRequest {
     /// What it may do.
     pub role: TokenRole,
     /// To which apps, if not to all.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "some_apps", skip_serializing_if = "BTreeSet::is_empty")]
     pub apps: BTreeSet<String>,
     /// Who or what it is for.
     pub name: Option<String>,
     /// How long it lasts, if not until it is revoked.
     pub ttl_ms: Option<u64>,
+}
+
+/// A list that a caller's filter has left empty must not make a token for all apps.
+fn some_apps<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<String>, D::Error> {
+    let apps = Some(BTreeSet::deserialize(from)?).filter(|it| !it.is_empty());
+    apps.ok_or_else(|| serde::de::Error::custom("`apps` is empty; for all apps, leave it out"))
 }
 
 /// A token, without its secret.

@@ -55,6 +55,28 @@ fn a_failed_program_is_rewound_at_its_own_url_and_uses_no_key_again() -> Result<
 }
 
 #[test]
+fn following_a_log_shows_what_is_printed_after_a_rewind() -> Result<()> {
+    use std::io::BufRead;
+
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    user.ask("print a line that is longer than the next")?;
+    let discarded = last_turn(&cluster, "a")?.to_string();
+    let mut follower =
+        cluster.command().args(["logs", "-f", "a"]).stdout(std::process::Stdio::piped()).spawn()?;
+    let mut lines =
+        std::io::BufReader::new(follower.stdout.take().unwrap()).lines().map_while(Result::ok);
+    assert!(lines.any(|it| it.contains("longer")));
+    cluster.cli(&["rewind", "a", "--before", &discarded])?;
+    let mut user = visit(&cluster, "a")?;
+    user.ask("print afterwards")?;
+    user.send("exit 0")?;
+    assert_eq!(lines.last().as_deref(), Some("afterwards"));
+    assert!(follower.wait()?.success());
+    Ok(())
+}
+
+#[test]
 fn a_hung_program_is_rewound_with_every_finished_turn_and_its_waiting_user_gets_an_error()
 -> Result<()> {
     let cluster = cluster("")?;

@@ -156,6 +156,17 @@ impl ClusterSettings {
         is_sooner
     }
 
+    /// Returns whether the node was being drained by a sooner one.
+    pub fn put_off_deadline(
+        &mut self,
+        name: &str,
+        deadline_ms: u64,
+        unsaved: &mut Unsaved,
+    ) -> bool {
+        let sooner = self.record.drained.get_mut(name).filter(|it| **it < deadline_ms);
+        sooner.map(|it| *it = deadline_ms).inspect(|()| unsaved.urgently(Key::Settings)).is_some()
+    }
+
     /// Returns whether it was drained.
     pub fn undrain(&mut self, name: &str, unsaved: &mut Unsaved) -> bool {
         self.record.drained.remove(name).inspect(|_| unsaved.urgently(Key::Settings)).is_some()
@@ -221,8 +232,13 @@ impl ClusterSettings {
     }
 
     pub fn set_restoring(&mut self, backup: Option<String>, unsaved: &mut Unsaved) {
-        self.record.restoring = backup;
+        self.record.restored = std::mem::replace(&mut self.record.restoring, backup);
         unsaved.urgently(Key::Settings);
+    }
+
+    /// A command has changed what was restored.
+    pub fn forget_restored(&mut self, unsaved: &mut Unsaved) {
+        self.record.restored.take().inspect(|_| unsaved.urgently(Key::Settings));
     }
 
     /// Long sleepers' records count by the original's clock, and modules' names by its edition.

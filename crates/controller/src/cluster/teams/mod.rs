@@ -129,7 +129,19 @@ impl Cluster {
             Course::Begin => None,
             Course::Redo(goal) => Some(goal),
         };
-        let (goal, changed) = self.changed_by(|it| it.begin_as(&caller.grant, request, command));
+        // Without an id, a try may be a repeat, which must not keep putting the deadline off.
+        let is_new_call = caller.id.is_some() && self.begun(caller, &command).is_none();
+        let new_deadline_ms = match command.inner() {
+            Command::Drain(_, drain) => drain.deadline_ms.filter(|_| is_new_call),
+            _ => None,
+        };
+        let (goal, changed) = self.changed_by(|it| {
+            let goal = it.begin_as(&caller.grant, request, command);
+            if let (Ok(Goal::Drained(node)), Some(within_ms)) = (&goal, new_deadline_ms) {
+                it.put_off_deadline(node, within_ms);
+            }
+            goal
+        });
         let is_gone = goal.as_ref().is_err_and(|it| it.kind == RefusalKind::NotFound);
         if let Some(goal) = goal_if_gone.filter(|_| is_gone) {
             return Ok(goal);

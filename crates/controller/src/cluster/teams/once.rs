@@ -6,7 +6,8 @@
 //! - A try whose stamp is older than the last try at its target does nothing. Its caller, if it still waits,
 //!   sends another with the new stamp. So a try that was given up cannot undo what came after it.
 //! - A try whose command has a [receipt](super::receipts) waits for the same goal. It acts only to make up
-//!   for what was lost with a leader, since a command may take several commits.
+//!   for what was lost with a leader, since a command may take several commits. If the program has been rewound
+//!   since the first try, whoever asked for that, the repeat is refused.
 
 use driftwood_protocol::{KeyId, ProgramId};
 use sha2::{Digest, Sha256};
@@ -14,11 +15,12 @@ use sha2::{Digest, Sha256};
 use super::Caller;
 use super::receipts::Begun;
 use crate::cluster::copies::changes_a_path;
+use crate::cluster::fleet::Program;
 use crate::cluster::goals::Goal;
 use crate::cluster::{BackupStep, Cluster, Command, RestoreStep};
 use crate::records::{Key, Receipt};
 use crate::view::RefusalKind::Conflict;
-use crate::view::{Fork, ProgramView, Refusal, Start};
+use crate::view::{Fork, ProgramView, Refusal, Rewind, Start};
 
 /// One team must not be able to choose a name that has the digest of another's.
 pub fn digest(parts: &[&str]) -> u64 {
@@ -71,6 +73,26 @@ impl Command {
         })
     }
 
+    /// What all its tries have in common. A rewind's `request` needs no header beside it.
+    fn call(&self, caller: &Caller) -> Option<u64> {
+        match self.inner() {
+            Self::Rewind(_, Rewind { request: Some(request), .. }) => Some(digest(&[request])),
+            _ => caller.id,
+        }
+    }
+
+    pub(in crate::cluster) fn is_change(&self) -> bool {
+        self.target().is_some()
+    }
+
+    /// Whether a second try would undo a rewind that came after the first.
+    fn yields_to_rewind(&self) -> bool {
+        matches!(
+            self.inner(),
+            Self::Stop(_) | Self::ForceStop(_) | Self::Release(..) | Self::Upgrade(..)
+        )
+    }
+
     /// Whether a try that finds nothing there has reached the goal of an earlier one.
     pub(super) fn is_removal(&self) -> bool {
         matches!(
@@ -81,6 +103,13 @@ impl Command {
                 | Self::RevokeToken(_)
                 | Self::Forget(_)
         )
+    }
+}
+
+impl Program {
+    /// It differs after each rewind, and is 0 before the first.
+    fn rewind_digest(&self) -> u64 {
+        self.record.rewound.as_ref().map_or(0, |it| digest(&[&it.request, &it.at_ms.to_string()]))
     }
 }
 
@@ -102,7 +131,7 @@ impl Cluster {
         let Some(target) = command.target() else { return Ok(Course::Begin) };
         let (log, receipts) = (&self.teams.audit_log, &self.teams.receipts);
         let current = receipts.last_try(target)..=log.saved_serial();
-        let begun = caller.id.and_then(|id| receipts.begun(target, id));
+        let begun = self.begun(caller, command);
         let is_current = caller.stamp.is_none_or(|it| current.contains(&it));
         // No further try would fare better.
         if let (false, None, Command::On(id, command)) = (is_current, begun, command) {
@@ -118,11 +147,29 @@ impl Cluster {
         }
     }
 
+    pub(crate) fn rewind_digest_of(&self, name: &str) -> u64 {
+        self.fleet.named(name).map_or(0, Program::rewind_digest)
+    }
+
+    /// What is known of the command, if an earlier try has begun it.
+    pub(super) fn begun(&self, caller: &Caller, command: &Command) -> Option<Begun> {
+        self.teams.receipts.begun(command.target()?, command.call(caller)?)
+    }
+
     fn course_of_repeat(&self, command: &Command, begun: Begun) -> Result<Course, Refusal> {
-        let Begun { program, made, is_superseded } = begun;
+        let Begun { program, made, is_superseded, last_rewind } = begun;
         if !matches!(command, Command::Remove(_) if made > 0) {
             self.check_name_is_its(ProgramId(program), command)?;
         }
+        let program = command.program().and_then(|name| self.fleet.named(name));
+        if let Some(it) =
+            program.filter(|it| last_rewind.is_some_and(|was| was != it.rewind_digest()))
+        {
+            return Err(Conflict
+                .because(format!("`{}` has been rewound since this call's first try", it.spec.name))
+                .help("if you still mean it, make a new call"));
+        }
+        let runs_on = program.is_some_and(|it| it.record.outcome.is_none() && !it.record.stopping);
         let join_if = |is_done, goal| if is_done { Course::Join(goal) } else { Course::Begin };
         let goal = match command {
             Command::Start(Start { name, request, .. })
@@ -142,6 +189,11 @@ impl Cluster {
                 return Err(Conflict
                     .because(format!("a later command has acted on `{name}`"))
                     .help("`driftwood events` shows whether it was rewound before that"));
+            }
+            Command::Stop(name) | Command::ForceStop(name) if is_superseded && runs_on => {
+                return Err(Conflict
+                    .because(format!("a later command has made `{name}` run again"))
+                    .help("if you still mean it, make a new call"));
             }
             Command::Remove(_) if made > 0 => {
                 let id = ProgramId(made);
@@ -181,7 +233,7 @@ impl Cluster {
             Command::Cordon(_) | Command::Uncordon(_) | Command::Forget(_) => {
                 Goal::Saved(Key::Settings)
             }
-            // Nothing undoes the others, or they name their epoch, or the program's host knows a repeat.
+            // Nothing else undoes the others, or they name their epoch, or the program's host knows a repeat.
             _ => return Ok(Course::Begin),
         };
         Ok(match (is_superseded, command.is_removal()) {
@@ -193,9 +245,13 @@ impl Cluster {
 
     /// What is known of it before the command begins. There is none if a repeat is harmless.
     pub(super) fn receipt_for(&self, caller: &Caller, command: &Command) -> Option<Receipt> {
-        let program = command.inner().program().and_then(|name| self.fleet.names().get(name));
-        let (target, call) = (command.target()?, caller.id.unwrap_or(0));
-        Some(Receipt { target, call, program: program.map_or(0, |id| id.0), ..Receipt::default() })
+        let name = command.inner().program();
+        let program = name.and_then(|it| self.fleet.names().get(it)).map_or(0, |id| id.0);
+        let rewindable =
+            name.filter(|_| command.yields_to_rewind()).and_then(|it| self.fleet.named(it));
+        let last_rewind = rewindable.map(Program::rewind_digest);
+        let (target, call) = (command.target()?, command.call(caller).unwrap_or(0));
+        Some(Receipt { target, call, program, last_rewind, ..Receipt::default() })
     }
 
     pub(super) fn made_for(&self, goal: &Goal) -> u64 {

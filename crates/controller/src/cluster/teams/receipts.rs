@@ -22,6 +22,8 @@ pub struct Begun {
     pub made: u64,
     /// Whether another command has changed its target since.
     pub is_superseded: bool,
+    /// That of the first try's [`Receipt`].
+    pub last_rewind: Option<u64>,
 }
 
 #[derive(Default)]
@@ -135,8 +137,8 @@ impl Receipts {
     pub fn begun(&self, target: u64, call: u64) -> Option<Begun> {
         let mut since =
             self.of(target).filter(|it| !it.was_refused).skip_while(|it| it.call != call);
-        let &Receipt { program, made, .. } = since.next()?;
-        let first = Begun { program, made, is_superseded: false };
+        let &Receipt { program, made, last_rewind, .. } = since.next()?;
+        let first = Begun { program, made, is_superseded: false, last_rewind };
         Some(since.fold(first, |begun, later| match later.call == call {
             true => Begun { made: later.made.max(begun.made), ..begun },
             false => Begun { is_superseded: true, ..begun },
@@ -194,7 +196,7 @@ mod tests {
         for serial in [9, 10] {
             assert_eq!(
                 receipts.begun(0xa, 0xc),
-                Some(Begun { program: 5, made: 5, is_superseded: false })
+                Some(Begun { program: 5, made: 5, is_superseded: false, last_rewind: None })
             );
             assert_eq!(receipts.last_try(0xb), 8);
             add(&mut receipts, serial, 1);

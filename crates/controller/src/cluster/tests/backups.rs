@@ -8,7 +8,7 @@ use driftwood_protocol::{Position, ProgramId};
 
 use super::rollbacks::{KEEP_STATE, after_bad_release, roll_back};
 use super::world::*;
-use crate::backup::{Catalog, SavedProgram};
+use crate::backup::{Catalog, RestoreStage, SavedProgram};
 use crate::cluster::{Answer, BackupStep, Command, Job, RestoreStep};
 use crate::records::{ChildName, ChildOf, Pinned};
 use crate::view::RefusalKind::{self, Conflict, Pending};
@@ -192,6 +192,18 @@ fn a_logs_end_is_asked_of_its_executor_for_as_long_as_that_lives() {
     world.kill(&["e0"]);
     world.pass(secs(1));
     assert_eq!(world.backup_step(locate), Ok(Answer::Done));
+}
+
+#[test]
+fn a_restore_that_has_finished_can_be_run_again_until_something_is_changed() {
+    let mut world = restored(&mut World::with_programs(1, 1, 1));
+    world.elect();
+    assert_eq!(world.cluster.check_may_restore(ID), Ok(RestoreStage::Finished));
+    assert!(world.cluster.check_may_restore("another").is_err());
+    assert_eq!(world.restore_step(RestoreStep::Begin), Err(Conflict));
+    world.restore_step(RestoreStep::Finish).unwrap();
+    world.command(Command::Release("p0".into(), Release::default())).unwrap();
+    assert!(world.cluster.check_may_restore(ID).is_err());
 }
 
 #[test]

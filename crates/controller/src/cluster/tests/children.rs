@@ -237,3 +237,16 @@ fn a_call_that_its_childs_removal_has_overtaken_is_told_so() {
         );
     }
 }
+
+#[test]
+fn a_rewound_parent_gets_its_children_back_from_a_fork_that_has_been_stopped() {
+    let mut world = with_parent();
+    let child = ask(&mut world, 1, start());
+    world.end("p0", driftwood_protocol::control::Outcome::Failed("trap".into()));
+    let fork = crate::view::Fork { name: "files".into(), ..Default::default() };
+    world.command(Command::Fork("p0".into(), fork)).unwrap();
+    world.command(Command::Rewind("p0".into(), Default::default())).unwrap();
+    assert!(matches!(ask(&mut world, 2, start()), ChildAnswer::Refused { status: 409, .. }));
+    world.command(Command::Stop("files".into())).unwrap();
+    assert_eq!(ask(&mut world, 3, start()), child);
+}

@@ -120,3 +120,10 @@ fn a_manifest_that_could_start_no_program_replaces_no_deployment() {
     assert!(world.command(Command::Deploy(app)).unwrap_err().error.contains("1200 egress rules"));
     world.start("p").unwrap();
 }
+
+#[test]
+fn a_manifests_line_ends_are_no_part_of_its_strings() {
+    let text = "name = 'a'\nmodule = 'm'\n[env]\nPROMPT = '''\none\ntwo'''\n";
+    let manifest: crate::manifest::Manifest = text.replace('\n', "\r\n").parse().unwrap();
+    assert_eq!(manifest.env["PROMPT"], "one\ntwo");
+}

@@ -27,6 +27,17 @@ fn deploy(world: &mut World, app: &str, hosts: &[&str]) -> Result<(), Refusal> {
     world.command(Command::Deploy(app)).map(drop)
 }
 
+#[test]
+fn a_value_that_no_server_could_want_is_refused_with_its_cause() {
+    let mut world = World::new(1, 1);
+    for (value, cause) in
+        [("", "empty"), ("  ", "empty"), ("a\n", "line break"), ("a\u{a0}", "U+00A0")]
+    {
+        let set = Command::SetSecret("KEY".into(), Secret(value.into()), binding(&[], &[]));
+        assert!(world.command(set).unwrap_err().error.contains(cause), "{value:?}");
+    }
+}
+
 /// What the next leader tells anchors.
 fn bound(world: &mut World) -> Binding {
     world.elect();

@@ -43,3 +43,11 @@ fn a_command_that_has_yet_to_act_ends_with_its_token() {
         }
     }
 }
+
+#[test]
+fn an_empty_list_of_apps_does_not_stand_for_all() {
+    let parse = serde_json::from_str::<TokenRequest>;
+    assert!(parse(r#"{"role": "admin", "apps": []}"#).is_err());
+    let for_all = parse(r#"{"role": "admin"}"#).unwrap();
+    assert_eq!(serde_json::from_value(serde_json::json!(for_all)).ok(), Some(for_all));
+}

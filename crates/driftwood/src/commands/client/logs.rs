@@ -26,14 +26,21 @@ pub struct Args {
 
 impl Args {
     /// Offsets are part of the program's state, so whichever executor answers, no byte comes twice.
+    /// Only a rewind sets them back, and nothing says how far.
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let (program, mut next) = (client.inspect(&self.name).await?.program, None);
+        let mut last_rewind = None;
         loop {
-            let Console { from, next: end, bytes, has_ended } =
+            let Console { from, next: end, bytes, has_ended, rewind } =
                 match client.console(&program, next.unwrap_or_default(), self.timestamps).await {
                     Err(refusal) if self.follow && refusal.kind == RefusalKind::Pending => continue,
                     console => console?,
                 };
+            if last_rewind.replace(rewind.clone()).is_some_and(|last| last != rewind) {
+                eprintln!("[the program was rewound; all of its log follows, as it is now]");
+                next = None;
+                continue;
+            }
             if let Some(skipped @ 1..) = next.map(|next: Offset| from.since(next)) {
                 eprintln!("[{skipped} bytes were overwritten before they could be read]");
             }

@@ -77,5 +77,7 @@ fn ask(name: &str) -> io::Result<String> {
     if io::stdin().is_terminal() {
         return rpassword::prompt_password(format!("{name}: "));
     }
-    Ok(io::read_to_string(io::stdin())?.trim_end_matches(['\r', '\n']).to_owned())
+    // Some editors begin a file with a byte order mark.
+    let text = io::read_to_string(io::stdin())?;
+    Ok(text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).to_owned())
 }
