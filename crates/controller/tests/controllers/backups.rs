@@ -71,6 +71,8 @@ async fn a_backup_is_secret_and_is_restored_only_if_it_is_whole() {
     assert!(new_rig.store.get(&key).await.unwrap() == module);
     assert_eq!(new.apps().await.unwrap()[0].module.0, "m");
     assert_eq!(new.secrets().await, original.secrets().await);
+    assert_eq!(restore(&repository).await.as_ref(), Ok(&first));
+    new.set_secret_of(None, "LATER", "value".into(), &Default::default()).await.unwrap();
     assert!(restore(&repository).await.unwrap_err().contains("not empty"));
     for (client, call) in [(original, "PUT /v1/backups"), (new, "PUT /v1/restores")] {
         let call = format!("{call}/{}", first.id);
