@@ -13,7 +13,7 @@ use driftwood_protocol::EgressRule;
 use rustls::AlertDescription;
 use tokio::time::timeout;
 
-use super::upstreams::close;
+use super::upstreams::{Reached, close};
 use crate::hub::Port;
 use crate::outside;
 use crate::resolver::Asker;
@@ -39,10 +39,14 @@ const HTTP2_GREETING: &[Option<u8>] = &[Some(0), None, None, Some(4), Some(0), S
 
 /// The connection, and what the server has sent on it so far. Cancel safe.
 pub async fn dial(port: &Port, rule: &EgressRule, asker: Asker<'_>) -> io::Result<(Wire, Vec<u8>)> {
-    let protocol = match timeout(FIRST_BYTES_WAIT, port.until(spoken)).await {
-        Ok(protocol) => protocol,
+    let reached = port.hub.upstreams.reach(rule, asker).await?;
+    // The program may say nothing until it has heard this.
+    port.with(Stream::handle_dialled);
+    let (reached, protocol) = match timeout(FIRST_BYTES_WAIT, port.until(spoken)).await {
+        Ok(protocol) => (reached, protocol),
         Err(_) => {
-            let (mut wire, agreed) = offer(port, rule, asker, &[HTTP2, POSTGRESQL]).await?;
+            let (mut wire, agreed) =
+                offer(port, rule, asker, reached, &[HTTP2, POSTGRESQL]).await?;
             let mut received = Vec::new();
             if agreed.as_deref() != Some(HTTP2.as_bytes()) {
                 return Ok((wire, received));
@@ -56,10 +60,11 @@ pub async fn dial(port: &Port, rule: &EgressRule, asker: Asker<'_>) -> io::Resul
                 return Ok((wire, received));
             }
             close(wire);
-            port.until(spoken).await
+            let protocol = port.until(spoken).await;
+            (port.hub.upstreams.reach(rule, asker).await?, protocol)
         }
     };
-    Ok((offer(port, rule, asker, protocol.as_slice()).await?.0, Vec::new()))
+    Ok((offer(port, rule, asker, reached, protocol.as_slice()).await?.0, Vec::new()))
 }
 
 /// Names none if the server refuses them all.
@@ -67,11 +72,13 @@ async fn offer(
     port: &Port,
     rule: &EgressRule,
     asker: Asker<'_>,
+    reached: Reached,
     protocols: &[&str],
 ) -> io::Result<(Wire, Option<Vec<u8>>)> {
-    match port.hub.upstreams.offer(rule, asker, protocols).await {
+    let upstreams = &port.hub.upstreams;
+    match upstreams.offer(rule, reached, protocols).await {
         Err(error) if is_refusal_of_protocol(&error) => {
-            port.hub.upstreams.offer(rule, asker, &[]).await
+            upstreams.offer(rule, upstreams.reach(rule, asker).await?, &[]).await
         }
         dialled => dialled,
     }

@@ -32,6 +32,13 @@ pub struct Upstreams {
     idle: Mutex<Pool<Idle>>,
 }
 
+/// A connection on which nothing has been sent.
+pub struct Reached {
+    wire: Wire,
+    /// For the handshake.
+    time_left: Duration,
+}
+
 struct Idle {
     wire: Wire,
     /// Whether it was dialled under a rule that leads only to public addresses.
@@ -51,22 +58,27 @@ impl Upstreams {
 
     /// Waits for as long as the asker has used up its share of the ports to that server.
     pub async fn dial(&self, rule: &EgressRule, asker: Asker<'_>) -> io::Result<Wire> {
-        Ok(self.offer(rule, asker, &[]).await?.0)
+        Ok(self.offer(rule, self.reach(rule, asker).await?, &[]).await?.0)
     }
 
-    /// Dials, and names `protocols` in the handshake of TLS. Also says which the server agreed to.
-    pub async fn offer(
-        &self,
-        rule: &EgressRule,
-        asker: Asker<'_>,
-        protocols: &[&str],
-    ) -> io::Result<(Wire, Option<Vec<u8>>)> {
-        let (to, authority) = (&rule.to, rule.to.authority());
+    /// The first half of a dial.
+    pub async fn reach(&self, rule: &EgressRule, asker: Asker<'_>) -> io::Result<Reached> {
+        let authority = rule.to.authority();
         let mut time_left = CONNECT_TIMEOUT;
-        let mut wire = match rule.public_only {
+        let wire = match rule.public_only {
             true => self.connect_in_public(&authority, asker, &mut time_left).await?,
             false => self.connect(&authority, asker, &mut time_left).await?,
         };
+        Ok(Reached { wire, time_left })
+    }
+
+    /// The second half, which names `protocols` in the handshake of TLS. Also says which the server agreed to.
+    pub async fn offer(
+        &self,
+        EgressRule { to, .. }: &EgressRule,
+        Reached { mut wire, mut time_left }: Reached,
+        protocols: &[&str],
+    ) -> io::Result<(Wire, Option<Vec<u8>>)> {
         if !to.scheme.is_encrypted() {
             return Ok((wire, None));
         }

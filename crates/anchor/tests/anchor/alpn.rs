@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::Socket;
+use driftwood_protocol::link::FromAnchor;
 use driftwood_protocol::stream::{Ending, Opening};
+use driftwood_protocol::{Frame, Offset};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -118,5 +120,17 @@ async fn postgresql_is_named_for_a_program_that_is_slow_to_speak() {
     let serial = executor.open(Opening::Raw(rule));
     let mut upstream = accept(&mut server, &tls, &["postgresql"], "postgresql").await;
     executor.write(serial, STARTUP);
+    assert_eq!(upstream.read(STARTUP.len()).await, STARTUP);
+}
+
+#[tokio::test]
+async fn a_program_hears_that_its_server_is_reached_before_it_speaks_and_before_the_handshake() {
+    let (rig, tls) = with_certificate().await;
+    let mut executor = rig.executor().await;
+    let (mut server, rule) = rig.server("tls://localhost").await;
+    let serial = executor.open(Opening::Raw(rule));
+    while !matches!(soon(executor.next()).await, FromAnchor::Frame(_, _, Frame::Ack(Offset(0)))) {}
+    executor.write(serial, STARTUP);
+    let mut upstream = accept(&mut server, &tls, &["postgresql"], "postgresql").await;
     assert_eq!(upstream.read(STARTUP.len()).await, STARTUP);
 }

@@ -1,11 +1,14 @@
 //! Users' connections and raw streams.
 
+use std::time::Duration;
+
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, Frame, Offset, Serial, Spec, StreamId};
 use driftwood_runtime::{Fault, Input, Step};
 
-use crate::rig::{ANCHOR, Disruption, OTHER_ANCHOR, egress, spec};
+use crate::guests;
+use crate::rig::{ANCHOR, Disruption, FakeWorld, OTHER_ANCHOR, Rig, egress, spec};
 use crate::scripted::*;
 
 /// A user, and the guest's blocking socket for them.
@@ -282,14 +285,35 @@ fn a_rule_for_either_name_of_this_machine_grants_the_other_and_no_refusal_is_log
     }
 }
 
-/// This is the call that Go makes.
+/// It makes the calls that Go does, and exits with the outcome.
+const DIALLER: &str = r#"(module
+  (import "driftwood" "dial" (func $dial (param i32 i32 i32) (result i32)))
+  (import "driftwood" "dialled" (func $dialled (param i32) (result i32)))
+  (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+  (memory (export "memory") 1)
+  (data (i32.const 8) "\02") ;; a subscription to writing, whose descriptor is at 16
+  (data (i32.const 128) "cache:7")
+  (func (export "_start")
+    (drop (call $dial (i32.const 128) (i32.const 7) (i32.const 16)))
+    (drop (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 96)))
+    (call $exit (call $dialled (i32.load (i32.const 16))))))"#;
+
 #[test]
-#[should_panic = "a known issue"]
 fn connecting_to_a_closed_port_fails() {
-    under_every_disruption(|guest| {
-        let connected = guest.connect("cache:6379");
-        guest.peer(egress(ANCHOR, 1)).sender.end(Ending::Broken(Failure::Unreachable));
-        assert!(connected.and_then(|fd| guest.read(fd)).is_err());
-        assert!(connected.is_err(), "a known issue");
-    });
+    let code = guests::wat(DIALLER);
+    for (scheme, outcome) in [("tcp", REFUSED), ("tls", REFUSED), ("tcp", 0), ("tls", 0)] {
+        let rule = EgressRule::new(format!("{scheme}://cache:7").parse().unwrap());
+        let mut rig = Rig::new(&code, Spec { egress: vec![rule], ..spec() }, FakeWorld::frozen());
+        assert!(!matches!(rig.run_until_idle(), Step::Exited(_)), "{scheme} has not waited");
+        assert!(rig.checkpoint());
+        rig.crash(Duration::from_secs(1));
+        rig.run_until_idle();
+        match outcome {
+            0 => rig.program.deliver(Input::Frame(egress(ANCHOR, 1), Frame::Ack(Offset(0)))),
+            _ => rig.peer(egress(ANCHOR, 1)).sender.end(Ending::Broken(Failure::Unreachable)),
+        }
+        let Step::Exited(status) = rig.run_until_idle() else { panic!("{scheme} still waits") };
+        assert_eq!(u64::try_from(status), Ok(outcome), "{scheme}");
+    }
 }

@@ -28,7 +28,7 @@ func (e *explainedError) Error() string { return e.text }
 func (e *explainedError) Unwrap() error { return e.errno }
 
 // Every way to dial TCP ends here, once the name has been looked up. It waits for the peer only under a
-// tcp:// rule. Under any other, a failure to reach it shows on a later read or write.
+// tcp:// or tls:// rule. Under any other, a failure to reach it shows on a later read or write.
 //
 //driftwood:replace tcpsock_posix.go
 func (sd *sysDialer) dialTCP(ctx context.Context, laddr, raddr *TCPAddr) (*TCPConn, error) {
