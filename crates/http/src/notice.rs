@@ -36,7 +36,8 @@ impl Outcome {
     /// Puts the outcome in the head of an error, with the advice that follows from it.
     ///
     /// Model SDKs repeat a request after a 408, 409, 429 or 5xx, and that is a new effect with a
-    /// new key. Some obey `x-should-retry` first. Other clients retry when they see `Retry-After`.
+    /// new key. Some obey `x-should-retry` first. Other clients retry when they see `Retry-After`,
+    /// and nearly all follow a redirect.
     pub fn mark(self, response: &mut Response) {
         let is_temporary = response.status == StatusCode::SERVICE_UNAVAILABLE;
         let (name, retry) = match self {
@@ -47,13 +48,16 @@ impl Outcome {
         response.headers.set(OUTCOME_HEADER, name);
         response.headers.remove("retry-after");
         response.headers.remove("retry-after-ms");
-        if self == Self::Unknown(Doubt::FailedDependency)
-            && matches!(response.status, 408 | 409 | 429 | 500..)
-        {
-            response.headers.set("Driftwood-Status", response.status.to_string());
-            let Response { status, reason, .. } = head(StatusCode::FAILED_DEPENDENCY);
-            (response.status, response.reason) = (status, reason);
-        }
+        let in_its_place = match (self, response.status) {
+            (Self::Unknown(Doubt::FailedDependency), 300..400 | 408 | 409 | 429 | 500..) => {
+                StatusCode::FAILED_DEPENDENCY
+            }
+            (Self::Unknown(Doubt::BadGateway), 300..400) => StatusCode::BAD_GATEWAY,
+            _ => return,
+        };
+        response.headers.set("Driftwood-Status", response.status.to_string());
+        let Response { status, reason, .. } = head(in_its_place);
+        (response.status, response.reason) = (status, reason);
     }
 }
 

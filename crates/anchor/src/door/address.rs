@@ -2,9 +2,13 @@
 
 use driftwood_http::{Notice, StatusCode};
 use driftwood_protocol::naming::{NAME_BYTES_MAX, escape, is_name_in_app, path_of};
+use driftwood_protocol::ticket;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use url::{Position, Url};
+
+/// The base64 of `{"`, or of `{` and a space.
+const JWT_START: &str = "ey";
 
 /// How a request names its program.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,14 @@ impl Address {
         })
     }
 
+    /// Whether `url` names a program, and has a ticket or a JWT to show for it.
+    pub fn is_whole(url: &Url) -> bool {
+        let is_jwt = |text: &str| text.starts_with(JWT_START) && text.split('.').count() == 3;
+        let shown = url.query_pairs().find(|(name, _)| name == "ticket");
+        matches!(Self::split(url.path()), Ok(Some(_)))
+            && shown.is_some_and(|(_, it)| it.starts_with(ticket::PREFIX) || is_jwt(&it))
+    }
+
     /// The path, query and fragment by which this user reaches what the program calls `url`.
     pub fn lead_to(&self, mut url: Url) -> String {
         let prefix = path_of(&self.name);
@@ -64,14 +76,16 @@ fn next_name(target: &str) -> Option<(String, &str)> {
     is_name_in_app(&name).then(|| (name.into_owned(), rest))
 }
 
-/// Takes every `ticket` out of the query, and leaves the rest as it was written. Returns the first.
-pub fn take_ticket(target: &mut String) -> Option<String> {
+/// Takes out of the query every `ticket` that is `wanted`, and leaves the rest as it was written. Returns the first.
+pub fn take_ticket(target: &mut String, wanted: impl Fn(&str) -> bool) -> Option<String> {
     let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let (path, query) = target.split_once('?')?;
     let (mut ticket, mut others) = (None, Vec::new());
     for pair in query.split('&') {
         match pair.split_once('=').unwrap_or((pair, "")) {
-            (name, value) if decode(name) == "ticket" => _ = ticket.get_or_insert(decode(value)),
+            (name, value) if decode(name) == "ticket" && wanted(&decode(value)) => {
+                _ = ticket.get_or_insert(decode(value));
+            }
             _ => others.push(pair),
         }
     }

@@ -33,7 +33,7 @@ fn every_ticket_leaves_the_query_and_the_rest_stays_as_written() {
         ("/ticket=a?", None, "/ticket=a?"),
     ] {
         let mut target = target.to_owned();
-        assert_eq!((take_ticket(&mut target).as_deref(), &*target), (ticket, rest));
+        assert_eq!((take_ticket(&mut target, |_| true).as_deref(), &*target), (ticket, rest));
     }
 }
 

@@ -6,6 +6,7 @@
 use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response, ResponseReader};
 use serde::{Deserialize, Serialize};
 
+use super::children::Callee;
 use super::resuming::{Coding, Inflater, Protocol};
 
 /// What must be known of a request to read its answer.
@@ -13,6 +14,7 @@ use super::resuming::{Coding, Inflater, Protocol};
 pub struct RequestInfo {
     /// The method is `HEAD`, so the answer has no body, whatever its headers say.
     pub for_head: bool,
+    pub method: Method,
     pub with_body: bool,
     /// The guest wrote it in HTTP/1.0, which has no chunks, and its connection ends with the answer.
     pub in_http_1_0: bool,
@@ -21,6 +23,30 @@ pub struct RequestInfo {
     /// If its answer is a stream of events, that can be taken up again.
     pub is_resumable: bool,
     pub protocol: Protocol,
+}
+
+/// What a request's method means for a redirect.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub enum Method {
+    #[default]
+    Reading,
+    Post,
+    Other,
+}
+
+impl Method {
+    pub fn of(name: &str) -> Self {
+        match name {
+            "GET" | "HEAD" | "OPTIONS" => Self::Reading,
+            "POST" => Self::Post,
+            _ => Self::Other,
+        }
+    }
+
+    /// Whether a library that follows this answer makes the change again. After the other redirects it only reads.
+    fn is_repeated_after(self, status: u16) -> bool {
+        matches!((self, status), (Self::Post | Self::Other, 307 | 308) | (Self::Other, 301 | 302))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +75,7 @@ impl Answer {
         received: &mut ResponseReader,
         info: RequestInfo,
         earlier_attempts: Outcome,
+        callee: Option<&Callee>,
     ) -> Result<Option<(Self, Vec<u8>)>, Malformed> {
         while let Some(mut head) = received.poll_head()? {
             if head.status == 101 {
@@ -62,8 +89,13 @@ impl Answer {
             Outcome::remove_denial(&mut head.headers);
             // This error describes only this attempt, so mark the outcome as unknown. "Busy, try
             // again" may even mean that an earlier attempt is still being carried out.
-            if head.status >= 400 && earlier_attempts != Outcome::NotSent {
+            // So does "send it there", except from a child, which takes one attempt only.
+            let is_sent_on = callee.is_none() && info.method.is_repeated_after(status);
+            if (status >= 400 || is_sent_on) && earlier_attempts != Outcome::NotSent {
                 earlier_attempts.mark(&mut head);
+            }
+            if let Some(callee) = callee {
+                callee.rewrite_urls(&mut head.headers);
             }
             head.minor_version = 1;
             head.headers.remove_hop_by_hop();

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `PUT /NAME` | Starts the child, unless it has been started. |
 //! | `DELETE /NAME` | Stops it and removes it. |
-//! | any method, `/NAME/PATH` | Reaches it as a request for `/PATH`. No URL is involved. |
+//! | any method, `/NAME/PATH` | Reaches it as a request for `/PATH`. The URLs in its answer's head get `/NAME` back. |
 //!
 //! The controller orders them by their effects' keys, so a copy that is repeated or late changes nothing.
 //! For a call, the child's host does: it is given the key.
@@ -13,21 +13,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Malformed, Notice, Request, StatusCode};
+use driftwood_http::{Headers, Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::control::{ChildAction, ChildAnswer, ChildRequest};
 use driftwood_protocol::errand::Errand;
 use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{ProgramId, egress};
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
+use url::{Position, Url};
 
 use super::offers::AtChild;
 use crate::handover::Stage;
 use crate::hub::Port;
 use crate::questions::run_errand;
 use crate::session::Session;
+use crate::site::location;
 use crate::switchboard::Refusal;
 use crate::wire::Wire;
 use crate::{ingress, relay};
@@ -74,9 +76,25 @@ struct Directory {
 /// What becomes of a request.
 pub enum Handled {
     /// It is to be sent on this connection, as these bytes.
-    Call { wire: Wire, rewritten: Bytes, at_child: AtChild },
+    Call { wire: Wire, rewritten: Bytes, at_child: AtChild, callee: Callee },
     /// This is the whole answer.
     Done(&'static [u8]),
+}
+
+/// The child that a call is for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Callee {
+    name: String,
+    /// What the child takes to have been asked for.
+    url: Url,
+}
+
+impl Callee {
+    /// Puts `/NAME` back. Without it, a parent that followed a redirect would call, start or remove another child.
+    pub fn rewrite_urls(&self, answer: &mut Headers) {
+        let lead_to = |url: &Url| format!("/{}{}", self.name, &url[Position::BeforePath..]);
+        location::rewrite(answer, &self.url, lead_to);
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -98,10 +116,10 @@ pub async fn handle(
     let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
     let (body, target) = (&request[length..], head.target.clone());
     let path = target.split('?').next().unwrap_or_default();
-    if !egress::is_plain(path) {
-        return Err(Malformed("servers could read its path in different ways").into());
-    }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
+    if !egress::is_plain(&path[..=name.len()]) {
+        return Err(Malformed("the child's name could be read in different ways").into());
+    }
     let full_name = FullName::new(port, app, name);
     let action = match (&*head.method, rest) {
         ("PUT", "") => ChildAction::Start(read_start(body)?.env),
@@ -118,7 +136,8 @@ pub async fn handle(
             ingress::remove_own_headers(&mut head.headers);
             let rewritten = Bytes::from([&head.encode(), body].concat());
             let (wire, at_child) = connect(port, &full_name, key, opening, rewritten.len()).await?;
-            return Ok(Handled::Call { wire, rewritten, at_child });
+            let callee = Callee { name: name.to_owned(), url: location::requested(&head) };
+            return Ok(Handled::Call { wire, rewritten, at_child, callee });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;

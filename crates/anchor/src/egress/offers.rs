@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::answer::RequestInfo;
+use super::children::Callee;
 use crate::hub::Hub;
 use crate::switchboard::{Admission, Stream};
 
@@ -31,6 +32,7 @@ pub struct Offer {
     /// Which of the call's offers this is, from 1.
     pub number: u8,
     pub at_child: AtChild,
+    pub callee: Callee,
 }
 
 /// The child's end of an offer.

@@ -9,7 +9,7 @@ use driftwood_protocol::{EgressRule, Resume};
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
-use super::answer::RequestInfo;
+use super::answer::{Method, RequestInfo};
 use super::resuming::{self, Protocol};
 use super::secrets::Secrets;
 use super::smuggling::{self, BodyScan};
@@ -82,6 +82,7 @@ impl Outgoing {
         }
         let info = RequestInfo {
             for_head: self.asks_for_head,
+            method: Method::of(&head.method),
             with_body: !bytes.is_empty(),
             in_http_1_0: self.in_http_1_0,
             in_isolation,
@@ -167,7 +168,8 @@ impl Grant<'_> {
         let default_port = to.scheme.default_port().map(|port| format!(":{port}"));
         let host = default_port.and_then(|port| authority.strip_suffix(&port));
         headers.set("Host", host.unwrap_or(&authority));
-        if !headers.contains("idempotency-key") {
+        // A child's host is given the key. A child that passed the header on would send different effects under it.
+        if to.app().is_none() && !headers.contains("idempotency-key") {
             headers.add("Idempotency-Key", self.key);
         }
         self.add_rule_headers(headers).map_err(|problem| {

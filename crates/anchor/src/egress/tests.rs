@@ -148,7 +148,7 @@ fn a_request_is_isolated_if_its_unread_body_could_pass_for_another_and_a_prompt_
 fn a_head_that_outgrows_the_limit_on_its_way_is_not_passed_on() {
     let mut upstream = ResponseReader::default();
     upstream.push(format!("HTTP/1.1 204 OK\n{}\n", "a:\n".repeat(HEAD_BYTES_MAX / 4)).as_bytes());
-    let begun = Answer::begin(&mut upstream, RequestInfo::default(), Outcome::NotSent);
+    let begun = Answer::begin(&mut upstream, RequestInfo::default(), Outcome::NotSent, None);
     assert_eq!(begun.err(), Some(Malformed::LONG_HEAD));
 }
 
@@ -158,7 +158,8 @@ fn relay(response: &str, answers_head: bool, cut: usize) -> Option<(String, bool
     let mut received = ResponseReader::default();
     received.push(response.as_bytes());
     let info = RequestInfo { for_head: answers_head, ..RequestInfo::default() };
-    let (mut answer, mut read) = Answer::begin(&mut received, info, Outcome::NotSent).ok()??;
+    let (mut answer, mut read) =
+        Answer::begin(&mut received, info, Outcome::NotSent, None).ok()??;
     for piece in received.rest().chunks(cut) {
         answer.push(piece, |bytes| read.extend(bytes)).ok()?;
     }

@@ -2,6 +2,7 @@
 
 use driftwood_http::{Body, COUNT_HEADER, Headers, Notice, Request, StatusCode};
 use driftwood_protocol::control::{UrlId, UrlKey};
+use driftwood_protocol::ticket;
 
 use super::host_paths;
 use crate::door::{Address, take_ticket};
@@ -32,7 +33,9 @@ pub struct Route {
 impl Route {
     pub fn of(mut request: Request, key: &UrlKey, domain: Option<&Domain>) -> Result<Self, Notice> {
         let mut target = request.path_and_query()?;
-        let ticket = take_ticket(&mut target);
+        // A secret URL needs no ticket, so there any other value of that name is the program's own.
+        let is_named = Address::split(&target)?.is_some();
+        let ticket = take_ticket(&mut target, |it| is_named || it.starts_with(ticket::PREFIX));
         let (to, rest) = match Address::split(&target)? {
             Some((name, rest)) => (Destination::Name(Address { name, ticket }), rest),
             None => {
@@ -47,7 +50,7 @@ impl Route {
 
         let site = match &to {
             Destination::Url(url) => Site::of(&request, *url, key, domain)?,
-            Destination::Name(address) => Site::named(&request, address.clone(), domain)?,
+            Destination::Name(address) => Site::named(&request, address.clone(), key, domain)?,
         };
         let headers = &mut request.headers;
         site.sanitize_request(headers);
@@ -94,6 +97,18 @@ mod tests {
         let (request, _) = Request::parse(text.as_bytes()).unwrap().unwrap();
         let headers = Route::of(request, &key, None).unwrap().request.headers;
         assert!(headers.values("upgrade").eq([b"websocket"]));
+    }
+
+    #[test]
+    fn at_a_secret_url_a_program_gets_its_own_parameter_named_ticket() {
+        let key = UrlKey(Secret("key".into()));
+        let credential = key.credential(ProgramId(1));
+        for (query, seen) in [("ticket=42", "ticket=42"), ("ticket=dwt_a.b&ticket=7", "ticket=7")] {
+            let text = format!("DELETE /{credential}/notes?{query} HTTP/1.1\r\n\r\n");
+            let (request, _) = Request::parse(text.as_bytes()).unwrap().unwrap();
+            let target = Route::of(request, &key, None).unwrap().request.target;
+            assert_eq!(target, format!("/notes?{seen}"));
+        }
     }
 
     proptest! {

@@ -1,5 +1,5 @@
-//! Puts the credential back into the URLs in an answer's head, since the program believes that it
-//! lives at `/`.
+//! Puts the credential, or a child's name, back into the URLs in an answer's head, since the program
+//! believes that it lives at `/`.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use percent_encoding::{AsciiSet, percent_encode};
 use url::{Position, Url};
 
 use super::Root;
+use crate::door::Address;
 
 /// Says where the URLs are in a header's value.
 type Finder = fn(&[u8]) -> Vec<Range<usize>>;
@@ -23,14 +24,30 @@ pub fn requested(request: &Request) -> Url {
     host.and_then(at).or_else(|| at("unknown.invalid")).expect("any path makes a URL")
 }
 
-pub(super) fn rewrite(headers: &mut Headers, base: &Url, root: &Root) {
+impl Root {
+    /// The path, query and fragment by which its user reaches what the program calls `url`.
+    pub(super) fn lead_to(&self, url: &Url) -> String {
+        let (Self::Url(key, _) | Self::Name(key, _)) = self;
+        let (written, first) = (&url[Position::BeforePath..], url.path().split('/').nth(1));
+        let has_credential =
+            first.is_some_and(|it| key.verify(it).is_some()) || Address::is_whole(url);
+        match self {
+            _ if has_credential => written.to_owned(),
+            Self::Url(_, id) => format!("/{}{written}", key.credential(*id)),
+            Self::Name(_, address) => address.lead_to(url.clone()),
+        }
+    }
+}
+
+/// `lead_to` gives the path, query and fragment for each URL that has the host of `base`.
+pub fn rewrite(headers: &mut Headers, base: &Url, lead_to: impl Fn(&Url) -> String) {
     for (name, find) in HEADERS {
         let values = Vec::from_iter(headers.values(name).map(Vec::from));
         headers.remove(name);
         for value in values {
             let (mut rewritten, mut copied) = (Vec::new(), 0);
             for place in find(&value) {
-                if let Some(url) = with_credential(&value[place.clone()], base, root) {
+                if let Some(url) = rewritten_url(&value[place.clone()], base, &lead_to) {
                     rewritten.extend([&value[copied..place.start], url.as_bytes()].concat());
                     copied = place.end;
                 }
@@ -40,9 +57,9 @@ pub(super) fn rewrite(headers: &mut Headers, base: &Url, root: &Root) {
     }
 }
 
-/// The URL with the credential put in, or `None` if it leads elsewhere. It is resolved as a browser
-/// would, so that no spelling, such as `/\host`, carries the credential to another host.
-fn with_credential(written: &[u8], base: &Url, root: &Root) -> Option<String> {
+/// `None` if it leads elsewhere. It is resolved as a browser would, so that no spelling, such as
+/// `/\host`, carries the credential to another host.
+fn rewritten_url(written: &[u8], base: &Url, lead_to: impl Fn(&Url) -> String) -> Option<String> {
     // A browser escapes each byte beyond ASCII, whatever encoding it may belong to.
     let written = percent_encode(written, &AsciiSet::EMPTY).to_string();
     let mut url = base.join(&written).ok()?;
@@ -57,11 +74,7 @@ fn with_credential(written: &[u8], base: &Url, root: &Root) -> Option<String> {
     if url.host() != base.host() || !is_same_port {
         return None;
     }
-    let rest = match root {
-        Root::Url(key, _) if key.verify(url.path_segments()?.next()?).is_some() => return None,
-        Root::Url(key, id) => format!("/{}{}", key.credential(*id), &url[Position::BeforePath..]),
-        Root::Name(address) => address.lead_to(url.clone()),
-    };
+    let rest = lead_to(&url);
     // The program hears plaintext and writes `http:`, which would send the credential in the clear.
     if base.scheme() == "https" {
         url.set_scheme(secure_scheme).ok()?;

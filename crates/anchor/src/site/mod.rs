@@ -11,7 +11,7 @@
 
 mod cookies;
 mod domain;
-mod location;
+pub mod location;
 mod recipient;
 
 pub use domain::Domain;
@@ -60,7 +60,7 @@ enum Origin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Root {
     Url(UrlKey, UrlId),
-    Name(Address),
+    Name(UrlKey, Address),
 }
 
 /// One program, as one request has reached it.
@@ -89,9 +89,10 @@ impl Site {
     pub fn named(
         request: &Request,
         address: Address,
+        key: &UrlKey,
         domain: Option<&Domain>,
     ) -> Result<Self, Notice> {
-        Self::new(request, Root::Name(address), domain)
+        Self::new(request, Root::Name(key.clone(), address), domain)
     }
 
     fn new(request: &Request, root: Root, domain: Option<&Domain>) -> Result<Self, Notice> {
@@ -106,7 +107,7 @@ impl Site {
                 Origin::Own(key.clone(), *id)
             }
             // No browser adds a ticket or a JWT by itself, so any page that has one may use it.
-            (Root::Name(_), None | Some(SHARED_LABEL)) => {
+            (Root::Name(..), None | Some(SHARED_LABEL)) => {
                 Origin::Opaque { page: headers.values("origin").next().map(Vec::from) }
             }
             (_, Some(_)) => {
@@ -194,7 +195,7 @@ impl Site {
     /// For any other final answer.
     pub fn sanitize_answer(&self, Response { headers, .. }: &mut Response) {
         self.sanitize_upgrade(headers);
-        location::rewrite(headers, &self.url, &self.root);
+        location::rewrite(headers, &self.url, |url| self.root.lead_to(url));
         match &self.origin {
             Origin::Own(..) => {
                 // With `no-referrer`, its forms would be posted with `Origin: null`.

@@ -199,6 +199,24 @@ fn a_redirect_within_the_program_gets_its_credential() {
     }
 }
 
+#[test]
+fn a_redirect_that_has_another_programs_credential_leads_to_that_program() {
+    let address = Address { name: "app/lobby".into(), ticket: Some("T".into()) };
+    let by_name = Site::named(&request("h", ""), address, &key(), None).unwrap();
+    let secret_url = format!("http://h/{}/x", key().credential(OTHER));
+    for site in [site(PROGRAM, "h", "").unwrap(), by_name] {
+        let follow = |written: &str| answered(&site, &format!("Location: {written}"), "location");
+        for other in
+            ["http://h/apps/app/alice/?ticket=dwt_a.b", "/programs/a/x?ticket=eyJ.b.c", &secret_url]
+        {
+            assert_eq!(follow(other), [other]);
+        }
+        for own in ["/apps/app/alice/", "/apps/app/alice/?ticket=42", "/x?ticket=dwt_a.b"] {
+            assert_ne!(follow(own), [own]);
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn no_redirect_takes_the_credential_to_another_host(

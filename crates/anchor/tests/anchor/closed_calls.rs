@@ -33,7 +33,7 @@ fn call(executor: &mut Executor, body_bytes: usize) -> Serial {
     serial
 }
 
-async fn name_child(rig: &mut Rig, child: ProgramId) {
+pub async fn name_child(rig: &mut Rig, child: ProgramId) {
     while !matches!(rig.next_report().await, AnchorReport::Child(_)) {}
     rig.order(AnchorOrder::Child(1, ChildAnswer::Is(child)));
 }

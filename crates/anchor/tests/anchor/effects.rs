@@ -381,6 +381,31 @@ async fn a_servers_error_invites_no_retry_if_an_earlier_attempt_may_have_been_ca
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_redirect_is_not_followed_to_a_second_change_if_an_earlier_attempt_may_have_made_one() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    for (method, attempt, level, status, seen) in [
+        ("POST", 1, 2, 307, 307),
+        ("POST", 2, 2, 307, 424),
+        ("POST", 2, 1, 308, 502),
+        ("POST", 2, 2, 302, 302),
+        ("PATCH", 2, 2, 302, 424),
+        ("PATCH", 2, 2, 303, 303),
+        ("GET", 2, 2, 307, 307),
+    ] {
+        let serial = executor.open(opening(&rule, attempt, false, FormatLevel(level)));
+        executor.write(serial, format!("{method} /pay HTTP/1.1\r\nContent-Length: 2\r\n\r\n{{}}"));
+        executor.end(serial);
+        let mut upstream = server.accept().await;
+        read_request(&mut upstream).await;
+        upstream.write(format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n")).await;
+        let (answer, _) = executor.read_to_end(serial).await;
+        assert!(answer.starts_with(&format!("HTTP/1.1 {seen}")), "{method}: {answer}");
+        assert_eq!(answer.contains("Driftwood-Outcome: unknown"), seen != status, "{answer}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tool_is_waited_for_as_long_as_the_guest_waits() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);

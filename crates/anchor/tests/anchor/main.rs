@@ -2,6 +2,7 @@
 
 mod admission;
 mod alpn;
+mod children;
 mod claims;
 mod closed_calls;
 mod effects;

@@ -64,7 +64,7 @@ fn a_program_reaches_no_children_but_its_own_and_starts_no_app_that_is_not_liste
     for (method, path, status) in [
         ("GET", "stranger/show", "404"),
         ("GET", "kid/.driftwood/state", "404"),
-        ("GET", "kid/%2edriftwood/state", "400"),
+        ("GET", "kid/%2edriftwood/state", "404"),
         ("PUT", "two.parts", "400"),
     ] {
         let answer = a.ask(&format!("send {method} {HELPERS}/{path}"))?;

@@ -37,9 +37,10 @@ impl Attempt<'_> {
             handled = handling => handled,
         };
         match handled {
-            Ok(Handled::Call { wire, rewritten, at_child }) => {
+            Ok(Handled::Call { wire, rewritten, at_child, callee }) => {
                 let (key, number) = (key.to_owned(), failures.saturating_add(1));
-                let offer = Offer { key, request: request.clone(), info: *info, number, at_child };
+                let offer =
+                    Offer { key, request: request.clone(), info: *info, number, at_child, callee };
                 **self.offer.lock() = Some(Box::new(offer));
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)

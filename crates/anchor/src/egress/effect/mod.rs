@@ -536,7 +536,9 @@ impl Attempt<'_> {
         if ready!(read).map_err(AttemptError::Lost)? == 0 {
             return Poll::Ready(Err(AttemptError::Lost(outside::closed())));
         }
-        let begun = Answer::begin(received, *info, self.earlier_attempts());
+        let offer = self.offer.lock();
+        let callee = offer.as_ref().map(|it| &it.callee);
+        let begun = Answer::begin(received, *info, self.earlier_attempts(), callee);
         if let Some(begun) = begun.map_err(AttemptError::Unreadable)? {
             return Poll::Ready(Ok(begun));
         }
