@@ -32,8 +32,9 @@ export function fetchWith(dial, brotli = browsersBrotli) {
     const request = new Request(input instanceof Request ? input : urls[0], init);
     // Node lets go of a request's own signal when the request is collected.
     const signal = init?.signal ?? (input instanceof Request ? input : request).signal;
+    const isStreamed = init?.body instanceof ReadableStream || Symbol.asyncIterator in Object(init?.body);
     /** @param {Connect} through */
-    const send = (through) => followRedirects(through, urls, request, signal, (windowMs) => brotli(urls, windowMs, signal));
+    const send = (through) => followRedirects(through, urls, request, { signal, isStreamed }, (windowMs) => brotli(urls, windowMs, signal));
     return request.keepalive && globalThis.document ? outlivePage(request, connect, send) : send(connect);
   };
 }
@@ -73,11 +74,11 @@ function outlivePage(request, connect, send) {
  * @param {Connect} connect
  * @param {string[]} urls
  * @param {Request} request
- * @param {AbortSignal} signal
+ * @param {{signal: AbortSignal, isStreamed: boolean}} options
  * @param {(windowMs: number) => ReadableWritablePair} brotli
  * @returns {Promise<Response>}
  */
-async function followRedirects(connect, urls, request, signal, brotli) {
+async function followRedirects(connect, urls, request, { signal, isStreamed }, brotli) {
   const headers = new Headers(request.headers);
   if (!headers.has("accept")) headers.set("accept", "*/*");
   let [method, body] = [request.method, new Uint8Array(await request.arrayBuffer())];
@@ -91,6 +92,7 @@ async function followRedirects(connect, urls, request, signal, brotli) {
     }
     await response.body?.cancel();
     if (request.redirect === "error" || redirects === REDIRECTS_MAX) throw new TypeError("fetch failed: a redirect");
+    if (isStreamed && redirects === 0 && response.status !== 303) throw new TypeError("fetch failed: a streamed body cannot follow a redirect");
     if (response.status === 303 ? method !== "HEAD" : response.status < 303 && method === "POST") {
       [method, body] = ["GET", new Uint8Array()];
       for (const name of ["encoding", "language", "location", "type"]) headers.delete(`content-${name}`);

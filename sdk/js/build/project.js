@@ -27,6 +27,14 @@ const ADDON = /\.node$|^(bindings|node-gyp-build(-optional-packages)?|@mapbox\/n
  */
 const FOR_NODE = ["iconv-lite", "stripe"];
 
+/** See guest/meta.js. */
+const OWN_FILE = {
+  "import.meta": "__driftwoodFile.meta",
+  __dirname: "__driftwoodFile.meta.dirname",
+  __filename: "__driftwoodFile.meta.filename",
+  "require.main": "__driftwoodFile.module",
+};
+
 /** See guest/text/intl.js. */
 const INTL = { "Intl.Collator": "__driftwood.Collator", "Intl.Segmenter": "__driftwood.Segmenter" };
 
@@ -72,8 +80,7 @@ function options(main, unresolved, forNode) {
     conditions: CONDITIONS,
     mainFields: ["module", "main"],
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
-    // guest/entry.js sets this.
-    define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename", ...INTL },
+    define: { ...OWN_FILE, ...INTL },
     plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, awsOverHttp1, namedCalls, pakoOnEngine, ownVariables(main), buildsForNode(forNode), secondChance(unresolved)],
     // The bundler renames a function or a class whose name is taken. See rewrite.js.
     keepNames: true,

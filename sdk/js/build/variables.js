@@ -43,10 +43,17 @@ export const ownVariables = (main) => ({
       // If it cannot be read, the bundler will say why. Should that succeed, upgrades are refused.
       const { names, text } = await describe(source, loader, module, path).catch((error) => ({ names: JSON.stringify(error.message.split("\n")[0]), text: source }));
       // It comes first, since a top level may never end, and adds no line, so stacks still match the file.
-      return { contents: `__driftwood.declare(${JSON.stringify(module)}, ${source.includes("/.driftwood/")}, ${names});${text}`, loader };
+      return { contents: `__driftwood.declare(${JSON.stringify(module)}, ${source.includes("/.driftwood/")}, ${names});${module ? "" : mainFileIn(source)}${text}`, loader };
     });
   },
 });
+
+/** See guest/meta.js. A file that names `module` is taken for CommonJS. @param {string} source */
+function mainFileIn(source) {
+  if (!/import\s*\.\s*meta|__filename|require\.main/.test(source)) return "";
+  const isScript = source.includes("require.main") && !/^\s*(im|ex)port\b/m.test(source);
+  return `var __driftwoodFile = __driftwood.mainFile(${isScript ? "module" : ""});`;
+}
 
 /**
  * The text of an array of guest/carry/names.js's `Declaration`s, and the source with what declares its locals.

@@ -27,7 +27,7 @@ export function sharedModule({ shared, files, main, usesContext }) {
 
 export function scriptFile({ script, files, main, usesContext }) {
   const whole = join("(async function runProject(__shared) {", script, RESUME, `${RESUME} })\n//# sourceURL=script.js`);
-  return JSON.stringify(rewrite(whole, files, main, usesContext));
+  return JSON.stringify({ ...rewrite(whole, files, main, usesContext), main });
 }
 
 function awaitsAtTopLevel(runs) {

@@ -2,12 +2,12 @@
 //
 // A package compresses, since it gives the same bytes as the zlib of Node.js, and the engine's does not.
 
-import { Deflate, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "pako";
+import { Deflate, Z_FINISH, Z_FULL_FLUSH, Z_NO_FLUSH } from "pako";
 
 import { concat, viewOf } from "./bytes.js";
 import { GZIP, Inflater, OUTPUT_BYTES, Z_BUF_ERROR, Z_NEED_DICT, Z_OK, Z_STREAM_END, ZLIB } from "./inflate.js";
 
-export { Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH };
+export { Z_FINISH, Z_FULL_FLUSH, Z_NO_FLUSH };
 
 export const FORMATS = {
   Deflate: [openDeflater, {}],
@@ -28,7 +28,10 @@ const failure = (message, errno) => Object.assign(new Error(message), { errno, c
 /** How much input a stream takes before it looks for room again. Inflating can make a thousand times as much of it. */
 export const stepBytes = ([open]) => (open === openInflater ? 512 : Infinity);
 
-/** Returns a function that takes some input, and gives `emit` the output that is ready, or only whole pieces if it `hasMore`. */
+/**
+ * Returns a function that takes some input, and gives `emit` the output that is ready, or only whole pieces if it `hasMore`.
+ * That returns how many bytes of the input lie beyond the end of the data.
+ */
 export function openCodec([open, format], options, emit) {
   let room = options?.maxOutputLength ?? Infinity;
   return open(format, options ?? {}, (bytes) => {
@@ -44,6 +47,7 @@ function openDeflater(format, options, emit) {
   return (bytes, flush) => {
     deflater.push(bytes, flush);
     if (deflater.err) throw failure(deflater.msg, deflater.err);
+    return 0;
   };
 }
 
@@ -61,7 +65,8 @@ function openInflater(wrap, options, emit) {
 
   return (input, flush, hasMore = false) => {
     if (input.length > 0) mayHaveMembers ??= wrap & GZIP && input[0] === GZIP_FIRST_BYTE;
-    for (let bytes = viewOf(input), isFull = false; bytes.length > 0 || isFull; ) {
+    let bytes = viewOf(input);
+    for (let isFull = false; bytes.length > 0 || isFull; ) {
       if (status === Z_STREAM_END) {
         // A gzip file may have several members, and zeros after the last.
         mayHaveMembers &&= bytes[0] !== 0;
@@ -83,8 +88,9 @@ function openInflater(wrap, options, emit) {
       isFull = heldBytes === OUTPUT_BYTES && status === Z_OK;
       if (heldBytes === OUTPUT_BYTES) emitHeld();
     }
-    if (!hasMore && heldBytes > 0) emitHeld();
+    if ((!hasMore || bytes.length > 0) && heldBytes > 0) emitHeld();
     if (flush === Z_FINISH && status !== Z_STREAM_END) throw failure("unexpected end of file", Z_BUF_ERROR);
+    return bytes.length;
   };
 }
 

@@ -16,6 +16,10 @@ const NAMED_ZONE = /(?<![a-z])(z|utc?|gmt|[ecmp][sd]t)(?![a-z])/i;
 const OFFSET = /:\d[\d:.]*([ap]m)?[+-]\d|:\d.*\s[+-]\d/i;
 /** As in `3-Nov-2024`, where the engine would take the second dash for the year's sign. */
 const DASHED_MONTH = /(?<=\d)-([a-z]{3,9})-(?=\d)/i;
+const MONTH_AND_YEAR = /^\s*(?<month>[A-Za-z]{3,9})[\s,./-]+(?<year>\d{4})\s*$/;
+const YEAR_AND_MONTH = /^\s*(?<year>\d{4})[\s,./-]+(?<month>[A-Za-z]{3,9})\s*$/;
+/** Its letters may be small. */
+const RFC_3339 = /^([+-]\d{6}|\d{4})-\d\d-\d\d[Tt ][\d:.]+([Zz]|[+-][\d:]+)?$/;
 
 /** @type {(date: Date) => number} */
 const timeOf = (date) => engine.getTime.call(date);
@@ -70,10 +74,20 @@ function setLocalField(date, field, args) {
   return engine.setTime.call(date, instantOfFields(fields.toSpliced(at, given.length, ...given)));
 }
 
+/** What Node.js reads and the engine does not, in a form that it does. @param {string} text */
+function respelt(text) {
+  const { month, year } = (MONTH_AND_YEAR.exec(text) ?? YEAR_AND_MONTH.exec(text))?.groups ?? {};
+  if (month) return `${month} 1 ${year}`;
+  return RFC_3339.test(text) ? text.toUpperCase() : text;
+}
+
 /** @param {unknown} given */
 function parse(given) {
-  const text = `${given}`.replace(DASHED_MONTH, " $1 ");
-  const [time, plain] = [parseAsUtc(text), text.replace(/\(.*?(\)|$)/g, "")];
+  let text = `${given}`.replace(DASHED_MONTH, " $1 ");
+  let time = parseAsUtc(text);
+  if (Number.isNaN(time)) time = parseAsUtc((text = respelt(text)));
+  if (!process.env.TZ) return time;
+  const plain = text.replace(/\(.*?(\)|$)/g, "");
   return ISO_DAY.test(text) || NAMED_ZONE.test(plain) || OFFSET.test(plain) ? time : timeOf(new EngineDate(localZone().instantOf(time)));
 }
 
@@ -87,7 +101,7 @@ function primitiveOf(value) {
 function LocalDate(...args) {
   if (!new.target) return new EngineDate().toString();
   if (args.length > 1) args = [process.env.TZ ? instantOfFields([fullYear(+args[0]), ...args.slice(1, FIELDS.length)]) : Reflect.apply(timeOfFields, null, args)];
-  else if (args.length === 1 && (process.env.TZ || (typeof args[0] === "string" && DASHED_MONTH.test(args[0])))) args = [primitiveOf(args[0])].map((value) => (typeof value === "string" ? parse(value) : value));
+  else if (args.length === 1 && (typeof args[0] === "string" || process.env.TZ)) args = [primitiveOf(args[0])].map((value) => (typeof value === "string" ? parse(value) : value));
   return Reflect.construct(EngineDate, args, new.target);
 }
 

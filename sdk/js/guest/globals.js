@@ -3,6 +3,7 @@
 import "./date.js";
 import "./listeners.js";
 import "./locale.js";
+import "./sort.js";
 import "./stack.js";
 import "./text/intl.js";
 import "./text/made-code.js";

@@ -17,13 +17,22 @@ const NODE_VERSION = "22.16.0";
 /** What the monotonic clock reads when a program first starts. It goes on through an upgrade. */
 const ORIGIN_NS = 1_000_000_000n;
 
+/** As in Node.js, whatever is put in it becomes text. */
+const env = new Proxy({}, { defineProperty: (all, name, { value }) => Reflect.set(all, name, `${value}`) });
+
+// The engine clones no proxy.
+const engineClone = structuredClone;
+globalThis.structuredClone = function structuredClone(value, options = undefined) {
+  return engineClone(value === env ? { ...env } : value, options);
+};
+
 let directory = "/";
 let isExiting = false;
 
 export const process = Object.assign(new EventEmitter(), {
   arch: "wasm32",
   argv: [],
-  env: {},
+  env,
   execArgv: [],
   exitCode: undefined,
   features: {},

@@ -2,7 +2,7 @@
 
 import { read } from "driftwood:host/files@0.1.0";
 
-/** Its `code`, and the `positions` for stacks. */
+/** Its `code`, the `positions` for stacks, and the name of the `main` file. */
 export const script = {};
 
 export function loadScript() {

@@ -33,7 +33,7 @@ import _driftwood.pairs
 import _driftwood.signals
 import _driftwood.sqlite
 import _driftwood.transports
-from _driftwood import clocks, draws, entropy, finalizers, hooks, local_time, preload, scheduler, share, upgrade
+from _driftwood import clocks, draws, entropy, finalizers, hooks, local_time, preload, scheduler, share, upgrade, users
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -50,6 +50,7 @@ class Run(exports.Run):
         local_time.start()
         entropy.renew()
         draws.from_host()
+        users.start()
         upgrade.answer_in_front()
         scheduler.is_building = False
         hooks.start()

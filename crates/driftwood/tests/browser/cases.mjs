@@ -58,6 +58,11 @@ export async function outcomes({ fetch, WebSocket }, url) {
       return [event.constructor.name, new event.constructor(event.type, event).code, socket.readyState];
     }),
   };
+  // Chromium streams no body over HTTP/1.1.
+  if (!globalThis.document) {
+    const streamed = () => ({ method: "POST", body: new Blob(["hi"]).stream(), duplex: "half" });
+    cases.streamedRedirect = () => text(saying("307 Moved\r\nLocation: /show"), streamed()).catch((error) => error.name);
+  }
   if (globalThis.document) {
     const frame = document.body.appendChild(document.createElement("iframe")).contentWindow;
     Object.assign(cases, {

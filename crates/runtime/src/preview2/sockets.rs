@@ -20,6 +20,9 @@ const STATE_CALL_PORT: u16 = 1;
 /// A socket with this number of keep-alive probes, which Linux would refuse, waits to be connected. Older modules
 /// are not ready for that, and a new import would keep a module from running at level 2.
 const AWAITS_DIAL: u64 = 0x7fff_ffff;
+/// This number of probes gives a user's socket the address that the anchor vouches for, in place of loopback.
+/// Older modules do not ask, since their servers believe `X-Forwarded-Proto` only from loopback.
+const ASKS_FOR_USER: u64 = 0x7fff_fffe;
 /// Stands in for whichever port a kernel would have chosen.
 const EPHEMERAL_PORT: u16 = 49152;
 
@@ -100,7 +103,7 @@ functions! { call;
     "tcp#[method]tcp-socket.set-keep-alive-enabled"(this, to) => call.set(this, Setting::KeepAlive, to)?;
     "tcp#[method]tcp-socket.set-keep-alive-idle-time"(this, to) => call.set(this, Setting::IdleTime, to)?;
     "tcp#[method]tcp-socket.set-keep-alive-interval"(this, to) => call.set(this, Setting::Interval, to)?;
-    "tcp#[method]tcp-socket.set-keep-alive-count"(this, to) => call.set(this, Setting::Count, to)?;
+    "tcp#[method]tcp-socket.set-keep-alive-count"(this, to) => call.set_count(this, to)?;
     "tcp#[method]tcp-socket.set-hop-limit"(this, to) => call.set(this, Setting::HopLimit, to)?;
     "tcp#[method]tcp-socket.set-receive-buffer-size"(this, to) => {
         call.set(this, Setting::ReceiveBuffer, to)?
@@ -217,6 +220,24 @@ impl Call<'_> {
         Ok(())
     }
 
+    fn set_count(&mut self, handle: Handle, count: u64) -> Outcome {
+        // The journal shows level 5 by that record.
+        let is_asked = count == ASKS_FOR_USER && self.host.net.streams.accounts_for_requests();
+        let Some(socket) = self.tcp(handle)?.socket().filter(|_| is_asked) else {
+            return self.set(handle, Setting::Count, count);
+        };
+        let user = vouched_address(self.host.net.readable(socket).unwrap_or_default());
+        self.handles.edit(handle, |tcp: &mut Box<Tcp>| {
+            tcp.remote.set_ip(match (user, tcp.local.is_ipv6()) {
+                (Some(IpAddr::V4(ip)), true) => ip.to_ipv6_mapped().into(),
+                (Some(ip @ IpAddr::V4(_)), false) | (Some(ip @ IpAddr::V6(_)), true) => ip,
+                (None, true) => Ipv6Addr::UNSPECIFIED.into(),
+                (_, false) => Ipv4Addr::UNSPECIFIED.into(),
+            });
+            Ok(())
+        })
+    }
+
     fn get(&self, socket: Handle, setting: Setting) -> Outcome<u64> {
         Ok(self.tcp(socket)?.settings[setting as usize])
     }
@@ -227,6 +248,13 @@ impl Call<'_> {
             Ok(())
         })
     }
+}
+
+/// A parent's call and an alarm have none.
+fn vouched_address(request: &[u8]) -> Option<IpAddr> {
+    let mut head = request.split_inclusive(|it| *it == b'\n').take_while(|line| *line != b"\r\n");
+    let value = head.find_map(|line| line.strip_prefix(b"X-Forwarded-For: "))?;
+    str::from_utf8(value.strip_suffix(b"\r\n")?).ok()?.parse().ok()
 }
 
 fn address(value: Value) -> Outcome<SocketAddr> {

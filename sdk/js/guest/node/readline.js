@@ -17,14 +17,14 @@ export class Interface extends EventEmitter {
     const decoder = new StringDecoder();
     let [partial, isAfterReturn] = ["", false];
     this.input = options.input ?? options;
-    this.input.on("data", (data) => {
+    this.#listen("data", (data) => {
       const text = typeof data === "string" ? data : decoder.write(data);
       const lines = (partial + (isAfterReturn ? text.replace(/^\n/, "") : text)).split(/\r\n|\r|\n/);
       [partial, isAfterReturn] = [lines.pop(), text.endsWith("\r")];
       for (const line of lines) this.#emitLine(line);
     });
-    this.input.on("error", (error) => this.emit("error", error));
-    this.input.on("end", () => {
+    this.#listen("error", (error) => this.emit("error", error));
+    this.#listen("end", () => {
       if (partial) this.#emitLine(partial);
       this.close();
     });
@@ -63,6 +63,11 @@ export class Interface extends EventEmitter {
     this.#lines ??= queueEvents(this, "line", { close: ["close"], highWaterMark: LINES_AHEAD }, ([line]) => line);
     if (this.#isClosed) this.#lines.return();
     return this.#lines;
+  }
+
+  #listen(event, listener) {
+    this.input.on(event, listener);
+    this.once("close", () => this.input.removeListener(event, listener));
   }
 
   #emitLine(line) {

@@ -34,11 +34,22 @@ Duplex.fromWeb = ({ readable, writable }, options) =>
   Duplex.from({ readable: Readable.fromWeb(readable, options), writable: Writable.fromWeb(writable, options) });
 
 Readable.toWeb = (stream) => {
-  // The iterator listens only from its first read on, when it finds an earlier error. It cannot be ended before or during a read.
-  const chunks = stream.on("error", () => {})[Symbol.asyncIterator]();
+  let isCancelled = false;
   const source = {
-    pull: (output) => chunks.next().then(({ done, value }) => (done ? output.close() : output.enqueue(value))),
-    cancel: (reason) => Stream.destroy(stream, reason),
+    start(output) {
+      stream.on("error", () => {}).pause();
+      Stream.finished(stream, { writable: false }, (error) => isCancelled || (error ? output.error(error) : output.close()));
+      stream.on("data", (chunk) => {
+        if (isCancelled) return;
+        output.enqueue(chunk);
+        if (output.desiredSize <= 0) stream.pause();
+      });
+    },
+    pull: () => void stream.resume(),
+    cancel(reason) {
+      isCancelled = true;
+      Stream.destroy(stream, reason);
+    },
   };
   return new ReadableStream(source, { highWaterMark: 0 });
 };

@@ -4,11 +4,11 @@ import { Buffer } from "node:buffer";
 import { Transform } from "node:stream";
 
 import { viewOf } from "../bytes.js";
-import { FORMATS, openCodec, stepBytes, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "../codec.js";
+import { FORMATS, openCodec, stepBytes, Z_FINISH, Z_FULL_FLUSH, Z_NO_FLUSH } from "../codec.js";
 import { setImmediate } from "../timers.js";
 
-/** Stands for a call of `flush` among the writes. */
-const FLUSH = Buffer.alloc(0);
+/** Each stands for a call of `flush` among the writes, and has the kind's number for its index. */
+const FLUSHES = Array.from({ length: 6 }, () => Buffer.alloc(0));
 
 class ZlibStream extends Transform {
   #open;
@@ -53,7 +53,7 @@ class ZlibStream extends Transform {
     const done = args.find((argument) => typeof argument === "function") ?? (() => {});
     if (this.writableFinished) return process.nextTick(done);
     if (this.writableEnded) return void this.once("end", done);
-    this.write(FLUSH, () => this.errored || done());
+    this.write(FLUSHES[typeof args[0] === "number" ? args[0] : Z_FULL_FLUSH], () => this.errored || done());
   }
 
   close(done) {
@@ -76,14 +76,13 @@ class ZlibStream extends Transform {
         const isFull = !this._readableState.reading && this.readableLength >= this.readableHighWaterMark;
         if (this.destroyed) break;
         if (isFull) return void (this.#resume = () => this.#convert(bytes, done));
-        this.#push(bytes.subarray(0, this.#stepBytes), Z_NO_FLUSH, true);
-        this.bytesWritten += this.#stepBytes;
+        this.#take(bytes.subarray(0, this.#stepBytes), Z_NO_FLUSH, true);
       }
     } catch (error) {
       return done(error);
     }
     if (this.destroyed) done();
-    else this.#feed(bytes, bytes === FLUSH ? Z_SYNC_FLUSH : this.#flushOfWrites, done);
+    else this.#feed(bytes, FLUSHES.includes(bytes) ? FLUSHES.indexOf(bytes) : this.#flushOfWrites, done);
   }
 
   _read(size) {
@@ -106,10 +105,16 @@ class ZlibStream extends Transform {
     setImmediate(() => (this.destroyed ? done() : this.#feed(Buffer.alloc(0), this.#flushOfEnd, done)));
   }
 
+  /** Bytes that follow the compressed data end the output, and are not counted. Readers of archives find the next entry by that. */
+  #take(bytes, flush, hasMore) {
+    const unused = this.#push(bytes, flush, hasMore);
+    this.bytesWritten += bytes.length - unused;
+    if (unused > 0 && !this.#parts) this.push(null);
+  }
+
   #feed(bytes, flush, done) {
     try {
-      this.#push(bytes, flush);
-      this.bytesWritten += bytes.length;
+      this.#take(bytes, flush, false);
     } catch (error) {
       return done(error);
     }

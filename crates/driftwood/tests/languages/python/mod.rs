@@ -6,6 +6,7 @@ mod differential;
 mod idleness;
 mod libraries;
 mod sqlite;
+mod users;
 
 use std::fs;
 use std::path::Path;

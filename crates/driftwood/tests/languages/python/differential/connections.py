@@ -104,12 +104,12 @@ def case_a_socket_that_was_refused_connects_again():
 
 
 def case_shutdown_takes_the_numbers_of_linux():
-    def use(connection):
+    def use(connection, owner=socket.socket):
         connection.sendall(b"half")
-        connection.shutdown(1)
+        owner.shutdown(connection, 1)
         return connection.makefile("rb").read()
 
-    return socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR, alone_and_not(use)
+    return socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR, alone_and_not(use), alone_and_not(lambda it: use(it, socket.SocketType))
 
 
 def case_a_read_peeks_or_waits_for_all():

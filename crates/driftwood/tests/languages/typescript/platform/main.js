@@ -1,6 +1,8 @@
 // Prints what each part of the platform does. The test runs it in Node.js too, and wants the
 // same output, so nothing that it prints may depend on the machine.
 
+import { fileURLToPath } from "node:url";
+
 import "./aws.js";
 import "./backpressure.js";
 import "./bodies.js";
@@ -8,6 +10,7 @@ import "./bytes.js";
 import "./completions.js";
 import "./computed.js";
 import "./context.js";
+import "./corners.js";
 import "./files.js";
 import "./http.js";
 import "./keys.js";
@@ -20,7 +23,9 @@ import "./streamed-bodies.js";
 import "./zones.js";
 import "./text.js";
 import { ENDINGS } from "./endings.js";
-import { runProbes } from "./probes.js";
+import { probe, runProbes } from "./probes.js";
+
+probe("this file is the main one", () => [import.meta.main ?? true, process.argv[1] === fileURLToPath(import.meta.url)]);
 
 const [ending] = process.argv.slice(2);
 if (!ending) await runProbes();
