@@ -29,7 +29,7 @@ and holds writes back until the outcome, as Node.js does. The tests are in `type
 `connect` is unchanged, since stored programs replay through it. The test is `stock_go_dials_listens_and_looks_up_names_and_says_what_is_not_granted`. It had relied on a dial to `db.invalid` succeeding, and now has the dialer's `Control` show that a rule grants it.
 
 **`tls://` has no fix.** The anchor waits 100 ms for the program's first bytes, to name their protocol in its handshake. A program that waited for the anchor would pay that for every connection, and sometimes a second handshake.
-Waiting a while for a refusal would only guess. `known-issues/corners_differ_from_native.py` shows it.
+Waiting a while for a refusal would only guess. That was wrong: [only the handshake needs those bytes](a-closed-port-looked-open-under-tls.md).
 
 **Tests.** `connect_waits_through_a_failover_but_not_on_trial_or_at_level_2`, and a case of `differential/connections.py`, which compares four ways to connect with CPython.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `SHUT_RD`, `SHUT_WR` and `SHUT_RDWR` are 0, 1 and 2 on Linux, and 1, 2 and 3 in WASI.
 
-**Fix.** The constants have Linux's values, and `socket.shutdown` translates them. The method of the bare `_socket.socket` still takes WASI's.
+**Fix.** The constants have Linux's values, and `socket.shutdown` translates them. The method of the bare `_socket.socket` [followed later](corners-of-nodes-and-pythons-libraries.md).
 
 **Test.** `case_shutdown_takes_the_numbers_of_linux`, which is compared with CPython.
 
