@@ -124,7 +124,7 @@ fn a_ticket_opens_only_what_it_names_and_the_program_gets_its_claims_and_never_i
         assert!(seen.contains("Allow-Origin: https://shop.test") && seen.contains(": sandbox "));
         assert!(!seen.contains("forged") && !seen.contains("dwt_"), "{seen}");
     }
-    let by_url = cluster.program(NAME)?.urls["anchor-0"].clone() + "?ticket=forged&a=b";
+    let by_url = cluster.program(NAME)?.urls["anchor-0"].clone() + "?ticket=dwt_forged&a=b";
     let seen = call(&by_url, "GET show", lies)?;
     assert!(seen.contains("GET /show?a=b\n") && !seen.contains("forged"), "{seen}");
 

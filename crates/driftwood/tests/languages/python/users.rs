@@ -9,7 +9,7 @@ const SOURCE: &str = "
 import os, socket
 for family in [socket.AF_INET] * 3 + [socket.AF_INET6] * 2:
     with socket.socket(family) as listener:
-        listener.bind(('', 80))
+        listener.bind(('::' if family == socket.AF_INET6 else '', 80))
         listener.listen()
         user, address = listener.accept()
     assert address == user.getpeername() and os.read(user.fileno(), 4) == b'POST'
