@@ -1,6 +1,6 @@
 """Some corners give other results in a program than natively. Each line of a project prints one.
 
-Takes about 2 minutes.
+Takes about 120 s.
 """
 
 import socket
@@ -13,6 +13,7 @@ from support.verdict import broken, held
 
 JAVASCRIPT = r"""
 import tls from "node:tls";
+import "./helper.cjs";
 
 const run = eval;
 console.log("RegExp.$1:", /(.)\1/iu.test("\u{10428}\u{10400}") && RegExp.$1.codePointAt(0), /(.)\1/iu.test("\u{10400}\u{10428}") && RegExp.$1.codePointAt(0));
@@ -37,11 +38,17 @@ except OSError as error:
     print("dir_fd:", errno.errorcode[error.errno])
 """
 PROJECTS = {
-    "javascript": {"main.js": JAVASCRIPT, "package.json": '{"type": "module"}'},
+    "javascript": {
+        "main.js": JAVASCRIPT,
+        "helper.cjs": 'require("./inner.cjs");',
+        "inner.cjs": 'console.log("module.parent:", Boolean(module.parent));',
+        "package.json": '{"type": "module"}',
+    },
     "python": {"main.py": PYTHON},
 }
 # In Node.js 20, and in CPython with SQLite 3.46 or later.
 NATIVE = [
+    "module.parent: true",
     "RegExp.$1: 66600 66560",
     "eval by another name: true",
     "U+FCF2: 0",

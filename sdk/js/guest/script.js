@@ -2,7 +2,7 @@
 
 import { read } from "driftwood:host/files@0.1.0";
 
-/** Its `code`, the `positions` for stacks, and the name of the `main` file. */
+/** Its `code`, the `positions` for stacks, and the name of the `main` file. @type {Record<string, any>} */
 export const script = {};
 
 export function loadScript() {

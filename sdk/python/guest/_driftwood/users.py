@@ -9,7 +9,7 @@ import select
 import socket
 from typing import Any
 
-from . import scheduler
+from . import builtin, scheduler
 from .blocking import TCP_KEEPCNT
 
 # As a number of keep-alive probes, it has the host take the peer's address from the request's head.
@@ -34,4 +34,4 @@ def accept(listener: socket.socket) -> tuple[socket.socket, Any]:
     return connection, connection.getpeername()
 
 
-socket.socket.accept = accept
+builtin.set_members(socket.socket, {"accept": accept})

@@ -7,6 +7,7 @@ import { buffer } from "node:stream/consumers";
 import { fileURLToPath } from "node:url";
 import zlib from "node:zlib";
 
+import guards from "./guards.cjs";
 import { digest, probeEach, randomChoices } from "./probes.js";
 
 const COMPARATORS = [
@@ -33,7 +34,7 @@ async function flushed(...kind) {
 }
 
 probeEach("corners", {
-  "an imported file is not the main one": () => [Boolean(import.meta.main), process.argv[1] === fileURLToPath(import.meta.url)],
+  "an imported file is not the main one": () => [Boolean(import.meta.main), process.argv[1] === fileURLToPath(import.meta.url), guards],
   "ties are sorted": () => [4, 9, 70, 600].map((length) => [sorted("sort", length), sorted("toSorted", length)]),
   "numbers are sorted": () => Array.from({ length: 40 }, (_, at) => (at * 7) % 40).sort((a, b) => b - a),
   "sorting looks as it did": () => [Object.keys(Array.prototype), [].sort.name, [].sort.length, [10, 9].sort()],
