@@ -48,7 +48,7 @@ async function handle(connection, handlers) {
   await acceptUpgrade(connection, key, outcome);
   const socket = new WebSocket(request.url.replace("http", "ws"), { [ACCEPTED]: connection });
   socket.protocol = outcome.protocol;
-  const forget = noteSocket(handlers.websocket.name);
+  const forget = noteSocket(handlers.websocket.name, socket);
   socket.addEventListener("close", () => (forget(), departure.abort()));
   callBack(handlers.websocket, handlers, socket, request);
 }

@@ -28,7 +28,15 @@ fn edit(language: &str, project: &Project) -> Result<()> {
                 ("import os", "import os\nfrom random import randrange"),
             ],
         ),
-        _ => ("main.ts", &[(r#"say("done")"#, r#"say("done", String(Math.random()))"#)]),
+        // It gives none if `performance.now()` has begun again, since the monotonic clock begins at 1 s and goes on.
+        _ => (
+            "main.ts",
+            &[(
+                r#"say("done")"#,
+                r#"const behind = Number(process.hrtime.bigint()) / 1e6 - performance.now();
+                say("done", behind > 1000.5 ? "" : String(Math.random()))"#,
+            )],
+        ),
     };
     let mut source = fs::read_to_string(project.path(main))?;
     for (old, new) in edits {

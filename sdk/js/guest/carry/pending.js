@@ -3,7 +3,7 @@
 // The engine shows no stack and no closure, so each async function counts itself in and out.
 
 import { isFixed, resumed } from "./names.js";
-import { isStateless } from "./stateless.js";
+import { isStateless, storedOn } from "./stateless.js";
 
 /** @import { Names } from "./names.js" */
 
@@ -14,7 +14,7 @@ const locals = new Map();
 /** @type {Map<{ isPending?: boolean }, string>} */
 const timers = new Map();
 let timersMax = 64;
-/** The open WebSockets of users, each with the name of the function that has been given it. @type {Set<{ handler?: string }>} */
+/** The open WebSockets of users, each with the name of the function that has been given it. @type {Set<{ handler?: string, object?: object }>} */
 const sockets = new Set();
 
 Object.assign(__driftwood, {
@@ -46,9 +46,9 @@ function forgetEndedTimers() {
   timersMax = 2 * timers.size + 64;
 }
 
-/** Returns what to call once it is closed. @param {string} [handler] */
-export function noteSocket(handler) {
-  const socket = { handler };
+/** Returns what to call once it is closed. @param {string} [handler] @param {object} [object] */
+export function noteSocket(handler, object) {
+  const socket = { handler, object };
   sockets.add(socket);
   return () => sockets.delete(socket);
 }
@@ -71,7 +71,7 @@ export function findPending(restart, isPaused, names) {
   /** @type {Record<string, string[]>[]} */
   const [abandoned, waiting] = [Object.create(null), Object.create(null)];
   for (const label of found.sort()) (isPaused || meant.has(label) ? abandoned : waiting)[label] = [];
-  const captured = (resumed ?? []).flatMap(stateIn);
+  const captured = [...(resumed ?? []).flatMap(stateIn), ...[...sockets].flatMap((it) => storedOn(it.object ?? {}).map((key) => `socket.${key}`))];
   const holding = Object.keys(waiting).map((label) => {
     const own = locals.get(label)?.split(",").filter((it) => !names.all.has(`${label}.${it}`)) ?? [];
     return /** @type {[string, string[]]} */ ([label, [...own, ...(label === "websocket" ? captured : [])]]);

@@ -279,6 +279,12 @@ const TESTS = {
   async "a dry run sees a conversation in a local"() {
     const code = "async function talk() { const history = [], say = () => 1; for (;;) { const question = await new Promise(() => {}); history.push(question) } }";
     assert.deepEqual((await upgrade(code, { lives: "talk()", is_dry_run: true })).holding, { talk: ["history"] });
+    const files = { "main.ts": `import { Socket } from "package"; const sockets = new Set();`, "node_modules/package/index.js": "export class Socket { send() {} close() {} addEventListener() {} }" };
+    const connect = "const socket: any = new Socket(); sockets.add(socket); noteSocket('websocket', socket);";
+    const bare = await upgrade(files, { lives: connect, is_dry_run: true });
+    assert.deepEqual([bare.proposal.drop, bare.holding], [["sockets"], {}]);
+    const used = await upgrade(files, { lives: `${connect} socket.history = ['said']`, is_dry_run: true });
+    assert.deepEqual([used.proposal.drop, used.holding], [[], { websocket: ["socket.history"] }]);
   },
 
   async "members, fields and keys are matched by name and type"() {
