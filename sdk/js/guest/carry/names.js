@@ -56,6 +56,8 @@ export class Names {
   all = new Map();
   /** The functions and classes that can be carried by name. @type {Map<unknown, Name>} */
   code = new Map();
+  /** What packing.js has found for each prototype. @type {Map<unknown, string | undefined>} */
+  kinds = new Map();
   /** What cannot be listed or reached, and why. @type {Record<string, string>} */
   unreachable = {};
 

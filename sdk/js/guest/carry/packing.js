@@ -43,6 +43,11 @@ export function describe(value) {
 export function kindOf(value, names) {
   if (!isObject(value)) return undefined;
   const prototype = Object.getPrototypeOf(value);
+  return names.kinds.get(prototype) ?? names.kinds.set(prototype, kindFor(prototype, names)).get(prototype);
+}
+
+/** @param {any} prototype @param {Names} names @returns {string | undefined} */
+function kindFor(prototype, names) {
   if (prototype === null) return "null";
   const own = fieldsOf(prototype, names) && names.code.get(prototype.constructor);
   if (own) return `class ${own.name}`;
@@ -112,6 +117,7 @@ export class Packer {
 
   /** @param {any} value @returns {any} */
   #value(value) {
+    if (typeof value === "string") return value;
     if (value === undefined) return ["undefined"];
     if (typeof value === "bigint") return ["bigint", String(value)];
     if (typeof value === "number" && (!Number.isFinite(value) || Object.is(value, -0))) return ["number", Object.is(value, -0) ? "-0" : String(value)];

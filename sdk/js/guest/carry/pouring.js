@@ -51,14 +51,15 @@ export class Pouring {
 
   /** @param {number} from @param {number} to */
   fill(from, to) {
-    for (let index = from; index < to; index++) if (this.#takesContents(index)) this.#fill(index);
+    for (let index = from; index < to; index++) if (this.#takesContents(index) && !this.#fillIfPlain(index)) this.#fill(index);
   }
 
   /** All must have been filled. @param {number} from @param {number} to */
   finish(from, to) {
     for (let index = from; index < to; index++) {
       if (!this.#takesContents(index)) continue;
-      const [object, { kind, lock = 0 }] = [this.#objects[index], this.#entries[index]];
+      const { kind, lock = 0 } = this.#entries[index];
+      const object = this.#objects[index];
       if (this.#shapes[kind]) (this.#adapters.get(kind) ?? this.#adapters.set(kind, this.#adapter(object, this.#shapes[kind])).get(kind))(object);
       // How an object begins is the new code's business.
       if (lock > (this.#matching.fillings.get(index)?.isMoved ? 0 : (this.#matching.fillings.get(index)?.lock ?? 0))) LOCKS[lock](object);
@@ -86,8 +87,8 @@ export class Pouring {
   /** @param {any} packed @returns {any} */
   #value(packed) {
     if (!Array.isArray(packed)) return packed;
+    if (packed[0] === "object") return this.#objects[packed[1]];
     const [tag, text] = packed;
-    if (tag === "object") return this.#objects[text];
     if (tag === "code") return this.#code(text);
     return tag === "number" ? Number(text) : tag === "bigint" ? BigInt(text) : tag === "symbol" ? Symbol.for(text) : undefined;
   }
@@ -101,14 +102,29 @@ export class Pouring {
 
   /** @param {Entry} entry */
   #made({ kind, items, bytes, buffer }) {
+    if (kind === "Object") return {};
     if (kind.startsWith("class ")) return Object.create(this.#code(kind.slice("class ".length)).prototype);
     if (kind === "RegExp") return new RegExp(items[0], items[1]);
     if (kind === "URL") return new URL(items[0]);
-    if (!bytes) return kind === "null" ? Object.create(null) : new /** @type {Record<string, any>} */ ({ Object, Array, Map, Set, Date })[kind]();
+    if (!bytes) return kind === "null" ? Object.create(null) : new /** @type {Record<string, any>} */ ({ Array, Map, Set, Date })[kind]();
     const whole = buffer ? this.#object(buffer[1]) : this.#bytes.slice(...bytes).buffer;
     const [offset, length] = [buffer ? bytes[0] - this.#entries[buffer[1]].bytes[0] : 0, bytes[1] - bytes[0]];
     if (!isView(kind)) return whole;
     return kind === "Buffer" ? Buffer.from(whole, offset, length) : new BINARY[kind](whole, offset, length / (BINARY[kind].BYTES_PER_ELEMENT ?? 1));
+  }
+
+  /** Most of a large state is like this, and users wait meanwhile. @param {number} index */
+  #fillIfPlain(index) {
+    const { kind, members } = this.#entries[index];
+    const object = this.#objects[index];
+    if (!members || kind === "Array" || kind === "Map" || kind === "Set" || this.#matching.owns[index] || this.#matching.changes.has(index)) return false;
+    for (let at = 0; at < members.length; at++) {
+      const member = members[at];
+      // An assignment would run a setter of that name.
+      if (member.length > 2 || typeof member[0] !== "string" || member[0] in object) return false;
+      object[member[0]] = this.#value(member[1]);
+    }
+    return true;
   }
 
   /** @param {number} index */
@@ -165,6 +181,7 @@ export class Pouring {
     const gone = Object.keys(old).filter((it) => !fields[it]);
     const added = Object.keys(fields).filter((it) => fields[it].isThereAtOnce && !(Object.hasOwn(old, it) && old[it].isThereAtOnce));
     const retyped = Object.keys(old).filter((it) => old[it].type && fields[it]?.type && old[it].type !== fields[it].type);
+    if (gone.length + added.length + retyped.length === 0) return () => {};
     return (object) => {
       for (const name of gone.filter((it) => Object.hasOwn(object, it))) {
         // A field that is gone may only have held its first value.
