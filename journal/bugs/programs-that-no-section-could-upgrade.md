@@ -10,4 +10,4 @@
 
 **Tests.** `imported data and a CommonJS file's exports are variables too` in `languages/typescript/carrying.mjs`, and the tests in `controller/src/manifest/upgrade.rs`.
 
-**Cost.** Imported data with over 20,000 members cannot be shown to be unchanged, and must be in `drop`.
+**Cost.** Each program keeps the text of the JSON that the project imports.

@@ -82,7 +82,7 @@ async function describe(source, loader, module, path) {
     }
   }
   for (const { specifiers } of body.filter((/** @type {Node} */ it) => it.type === "ImportDeclaration" && isData(it.source))) {
-    for (const { local } of specifiers.filter((/** @type {Node} */ it) => it.type !== "ImportNamespaceSpecifier")) found.set(local.name, { kind: "const" });
+    for (const { local } of specifiers.filter((/** @type {Node} */ it) => it.type !== "ImportNamespaceSpecifier")) found.set(local.name, { kind: "const", isData: true });
   }
   // Lowering adds helpers, which the file itself does not have.
   const words = new Set(source.match(/[\p{ID_Continue}$]+/gu));
@@ -166,7 +166,7 @@ function describeVariable(name, kind, init, functions, source, shape) {
   if (type || (kind === "const" && /(Class|Function)Expression/.test(init?.type))) return { kind: "code", ...shape(init) };
   if (kind === "let" || kind === "var") return { kind: "let", isLiteral: isLiteral(init) };
   const isMade = init?.type === "CallExpression" && (functions.has(init.callee.name) || /Function/.test(init.callee.type));
-  return { kind: "const", isMade, isLiteral: isLiteral(init), written: name === name.toUpperCase() ? written(init) : undefined };
+  return { kind: "const", isMade, isData: loaded?.callee?.name === "require" || undefined, isLiteral: isLiteral(init), written: name === name.toUpperCase() ? written(init) : undefined };
 }
 
 /** A `var` in a block belongs to the top level too. @param {Node} statement @returns {Node[]} */

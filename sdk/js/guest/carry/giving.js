@@ -14,6 +14,9 @@ import { isStateless } from "./stateless.js";
 /** @import { Place } from "./names.js" */
 /** @import { Part } from "./parts.js" */
 
+/** Users wait for the search. What kept variables hold of the constants beyond this is carried as a copy. */
+const SHARING_OBJECTS_MAX = 20_000;
+
 /** @type {(names: string[], joint: string) => string} */
 const listed = (names, joint) => names.map((it) => `\`${it}\``).join(joint);
 
@@ -117,6 +120,7 @@ function findShared(unkept, kept, isDropped, parts, packer) {
       shared.push({ name, steps, index: packer.indexOf(value), isHolder });
       if (!isHolder) continue;
     }
+    if (!isHolder && pending.length > SHARING_OBJECTS_MAX) continue;
     const { places, rest } = insideOf(value);
     const inside = [...places, ...(Array.isArray(value) ? rest.map((it, at) => [`[${at}]`, it]) : [])];
     for (const [step, held] of inside) if (isObject(held)) pending.push({ name, steps: [...steps, step], value: held });

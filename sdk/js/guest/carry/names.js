@@ -4,7 +4,7 @@
  * @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: "Map" | "Set", type?: string }} Field
  *   `written` is its first value as JSON, if the text has all of that.
  * @typedef {{ facts: string, get(): any, set?(value: unknown): void }} Declaration
- * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, isLiteral?: boolean, isEnum?: boolean, written?: string, get(): any, set?(value: unknown): void,
+ * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, isLiteral?: boolean, isEnum?: boolean, isData?: boolean, written?: string, get(): any, set?(value: unknown): void,
  *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean, isGlobal?: boolean }} Name
  * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
  */

@@ -2,7 +2,7 @@
 
 import { isFixed, isObject, isWithin } from "./names.js";
 import { describe, kindOf, whyNot } from "./packing.js";
-import { canBeRead, Comparison, First, firstAt, firstOf, insideOf, isOriginal, namedIn, UNKNOWN } from "./start.js";
+import { canBeRead, Comparison, First, firstAt, firstOf, insideOf, isAsWritten, isOriginal, namedIn, UNKNOWN } from "./start.js";
 import { isStateless } from "./stateless.js";
 
 /** @import { Names, Place } from "./names.js" */
@@ -36,7 +36,7 @@ export class Parts {
   variables() {
     /** @type {Part[][]} */
     const [variables, constants] = [[], []];
-    for (const { name, kind, get, isMade, isLiteral, hidesState, isGlobal } of this.#names.all.values()) {
+    for (const { name, kind, get, isMade, isLiteral, written, hidesState, isGlobal } of this.#names.all.values()) {
       const value = get();
       if (kind === "code") {
         if (hidesState) variables.push({ path: name, first: UNKNOWN, value });
@@ -49,7 +49,8 @@ export class Parts {
       } else if (kind !== "module" && !(typeof value === "function" && (isGlobal || (kind === "const" && !isMade)))) {
         const part = this.of({ name, variable: name, value });
         const cannotChange = kind === "const" && !isMade && isFixed(value, new Set()) && !(value instanceof URL && part.first !== UNKNOWN);
-        const isConstant = cannotChange || (kind === "const" && !isObject(value) && typeof value !== "function") || this.#isSame(part, Boolean(isLiteral));
+        const isTooLarge = part.first instanceof First && part.first.isCut;
+        const isConstant = cannotChange || (kind === "const" && !isObject(value) && typeof value !== "function") || this.#isSame(part, Boolean(isLiteral)) || (isTooLarge && isAsWritten(name, written, value));
         (isConstant && !isStateless(value) ? constants : variables).push(part);
       }
     }

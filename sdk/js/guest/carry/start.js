@@ -19,7 +19,7 @@ import { isStateless } from "./stateless.js";
  */
 
 /** What lies beyond these is not copied, and so cannot be shown to be unchanged. */
-const [MEMBERS_MAX, DEPTH_MAX, BYTES_MAX] = [20_000, 24, 4096];
+const [MEMBERS_MAX, DEPTH_MAX, BYTES_MAX] = [5000, 24, 4096];
 
 /** A class with this in its text keeps something out of sight. */
 const HIDES = /\.#[\w$]|rivate(Field|Add|Get|Set)|\.set\(this,|\[(native|sourceless) code\]/;
@@ -34,6 +34,8 @@ export class First {
   rest = [];
   isShared = false;
   isVariable = false;
+  /** It is a variable's, and some of that was beyond the limit. */
+  isCut = false;
   /** It has been made from a literal, so any object of its type may be the original. */
   isLiteral = false;
 
@@ -46,6 +48,8 @@ export class First {
 
 /** By variable, and by `name.key` for the properties of classes and functions. @type {Map<string, unknown> | undefined} */
 let firsts;
+/** Imported data may be too large to copy, but the engine writes JSON quickly. @type {Map<string, string | undefined>} */
+const texts = new Map();
 /** @type {WeakMap<object, First>} */
 const copies = new WeakMap();
 /** @type {Map<object, boolean>} */
@@ -92,12 +96,15 @@ export function insideOf(value) {
 export const canBeRead = (value) =>
   ArrayBuffer.isView(value) ? value.byteLength <= BYTES_MAX : [Date, URL, RegExp].some((it) => value instanceof it) || isOpen(Object.getPrototypeOf(value));
 
-/** @param {First} first @param {any} value @param {{ members: number }} left @param {number} depth */
+/** @param {First} first @param {any} value @param {{ members: number, isCut?: boolean }} left @param {number} depth */
 function fill(first, value, left, depth) {
   try {
     if (isStateless(value)) first.places = new Map();
     if (first.places || depth > DEPTH_MAX || !canBeRead(value)) return;
-    if ((Array.isArray(value) ? value.length : value instanceof Map || value instanceof Set ? value.size : Object.keys(value).length) > left.members) return;
+    if ((Array.isArray(value) ? value.length : value instanceof Map || value instanceof Set ? value.size : Object.keys(value).length) > left.members) {
+      left.isCut = true;
+      return;
+    }
     const { places, rest } = insideOf(value);
     left.members -= places.size + rest.length;
     /** @param {any} held */
@@ -121,8 +128,9 @@ __driftwood.noteStart = () => {
   firsts = new Map();
   /** @type {[string, any][]} */
   const found = [];
-  for (const { name, kind, get } of new Names().all.values()) {
+  for (const { name, kind, get, isData } of new Names().all.values()) {
     const value = get();
+    if (isData) texts.set(name, jsonOf(value));
     // The bundler makes a `const` undefined until its declaration has run.
     if (kind === "let" || (kind === "const" && value !== undefined)) found.push([name, value]);
     if (kind !== "code" || typeof value !== "function") continue;
@@ -133,7 +141,11 @@ __driftwood.noteStart = () => {
     if (isObject(value)) copies.set(value, Object.assign(copies.get(value) ?? new First(value), { isVariable: true, isShared: copies.has(value) }));
     firsts.set(name, isObject(value) ? copies.get(value) : value);
   }
-  for (const [, value] of found) if (isObject(value)) fill(copies.get(value), value, { members: MEMBERS_MAX }, 0);
+  for (const value of new Set(found.map(([, it]) => it).filter(isObject))) {
+    const left = { members: MEMBERS_MAX, isCut: false };
+    fill(copies.get(value), value, left, 0);
+    copies.get(value).isCut = left.isCut;
+  }
 };
 
 /** For one that came after the start, its literal tells. @param {string} name @param {string} [written] @returns {unknown} */
@@ -144,6 +156,21 @@ export function firstOf(name, written) {
   const first = Object.assign(new First(value), { isLiteral: true });
   fill(first, value, { members: Infinity }, 0);
   return first;
+}
+
+/** Whether a constant's JSON is that of its file or of its literal. @param {string} name @param {string | undefined} written @param {unknown} value */
+export function isAsWritten(name, written, value) {
+  const text = texts.get(name) ?? written;
+  return text !== undefined && text === jsonOf(value);
+}
+
+/** @param {unknown} value */
+function jsonOf(value) {
+  try {
+    return JSON.stringify(value);
+  } catch {
+    return undefined;
+  }
 }
 
 /** @param {Names} names */

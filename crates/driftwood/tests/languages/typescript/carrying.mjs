@@ -325,13 +325,14 @@ const TESTS = {
 
   async "imported data and a CommonJS file's exports are variables too"() {
     const files = {
-      "main.ts": `import prices from "./prices.json" assert { type: "json" }; import other from "./other.json" with { type: "json" }; import store from "./store.cjs";`,
+      "main.ts": `import prices from "./prices.json" assert { type: "json" }; import other from "./other.json" with { type: "json" }; import store from "./store.cjs"; void [prices, other, store];`,
       "prices.json": '{ "tea": 3 }',
-      "other.json": "{}",
+      "other.json": JSON.stringify(Array.from({ length: 9000 }, (_, at) => ({ at }))),
       "store.cjs": "exports.notes = []; exports.add = (it) => exports.notes.push(it);",
     };
     const [lives, keep] = ["prices.tea = 4; store.add(1)", ["prices", "store.exports.notes"]];
     await carried(files);
+    await stopped(409, ["`other`"], files, { lives: "other[8000].at = 0" });
     assert.deepEqual((await upgrade(files, { lives, is_dry_run: true })).proposal.keep.sort(), keep);
     await carried(files, { lives, keep, check: "assert.deepEqual([prices.tea, store.add(2)], [4, 2])" });
   },

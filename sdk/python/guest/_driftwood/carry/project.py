@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from . import source, start
 from .hidden import hides_state, state_in
 from .kinds import attributes, is_code, is_scalar
-from .source import module_of, own_namespaces
+from .source import is_as_written, module_of, own_namespaces
 from .stateless import is_stateless
 
 
@@ -188,7 +188,9 @@ class Project:
                 elif is_foreign or is_code(value) and not hides_state(value) and not start.wraps_objects(value):
                     continue
                 else:
-                    add(place, is_scalar(value))
+                    # A table may be too large to have been copied.
+                    is_table = name.isupper() and not self.is_unchanged(place.first, value)
+                    add(place, is_scalar(value) or is_table and bool(is_as_written(text.initial.get(name), value)))
         return variables, constants
 
     def _assigned_from_outside(self) -> set[str]:

@@ -26,7 +26,7 @@ from .source import is_own, own_namespaces
 from .stateless import is_stateless, test_for
 
 # What lies beyond these is not copied, and so cannot be shown to be unchanged.
-MEMBERS_MAX = 20_000
+MEMBERS_MAX = 5000
 DEPTH_MAX = 24
 LIBRARY_DEPTH_MAX = 3
 LIBRARY_OBJECTS_MAX = 200
