@@ -1,5 +1,7 @@
 # New code for agents that have no handlers
 
+What counts as state, and what a dry run proposes, have since been [replaced](state-is-what-has-changed.md).
+
 ## The problem
 
 An independent review tried to ship a fix to 1,000 agents as their authors would. None had been started with handlers, so none could be upgraded. With handlers, one renamed field emptied 996 conversations, and the roll said "996 up to date".

@@ -32,5 +32,5 @@ On a cluster, an agent with a factory in another file, a `main()` and a class th
 
 ## What is left
 
-State in a library's own globals is not seen. Nor is an imported JSON file that the program changes, or an object that a CommonJS file assigns straight to `exports`.
+State in a library's own globals is not seen. Imported JSON and CommonJS exports [now are](programs-that-no-section-could-upgrade.md).
 In Python, the locals of a function in `restart` go with it, and the dry run lists them.
