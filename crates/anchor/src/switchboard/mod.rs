@@ -474,7 +474,7 @@ impl Switchboard {
         self.record(id);
         self.review(id);
         let program = self.programs.get_mut(&id).expect("it has just been made");
-        if program.standing == Standing::Gone || program.dismissed >= Some(program.epoch) {
+        if program.takes_no_users() {
             return Err(Refusal::Ended);
         }
         if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0

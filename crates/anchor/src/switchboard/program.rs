@@ -81,6 +81,12 @@ impl Program {
         }
     }
 
+    /// Once an incarnation that has dismissed its users has gone, a retry or a rewind may follow it.
+    pub fn takes_no_users(&self) -> bool {
+        self.standing == Standing::Gone
+            || self.link().is_some() && self.dismissed == Some(self.epoch)
+    }
+
     pub fn fences(&self, epoch: Epoch) -> bool {
         match self.standing {
             Standing::Unknown | Standing::Attached(_) | Standing::Absent(_) => epoch < self.epoch,

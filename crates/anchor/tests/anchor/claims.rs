@@ -132,3 +132,16 @@ async fn users_who_are_dismissed_get_what_was_written_and_the_programs_effects_g
     post(&mut executor, &rule);
     read_request(&mut executor.during(server.accept()).await).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_user_waits_for_the_retry_of_a_program_that_had_dismissed_its_users() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    executor.send(ToAnchor::Dismiss(Retirement { program: PROGRAM, epoch: Epoch(1) }));
+    executor.retire();
+    sleep(Duration::from_millis(10)).await;
+    let _user = rig.user(POST).await;
+    sleep(Duration::from_millis(10)).await;
+    executor.resume(rig.link().await).await;
+    assert!(timeout(Duration::from_secs(60), executor.accept()).await.is_ok());
+}
