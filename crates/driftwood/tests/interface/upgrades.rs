@@ -274,7 +274,10 @@ fn a_program_that_rewrites_paths_lets_no_user_replace_its_state() -> Result<()> 
     let (host, path) = url.split_once('/').context("no path")?;
     let (mut socket, mut response) = (TcpStream::connect(host)?, String::new());
     let head = format!("PUT /{path}/rewrite?/.driftwood/state HTTP/1.1\r\nHost: {host}");
-    write!(socket, "{head}\r\nDriftwood-State: 1\r\nContent-Length: 3\r\n\r\n41\n")?;
+    write!(
+        socket,
+        "{head}\r\nConnection: close\r\nDriftwood-State: 1\r\nContent-Length: 3\r\n\r\n41\n"
+    )?;
     socket.read_to_string(&mut response)?;
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "1", "{response}");
     Ok(())
