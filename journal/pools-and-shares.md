@@ -57,3 +57,17 @@ Owners with equal holdings take turns. Ordering them by their oldest request was
 
 **Calling work off.** An order to cancel can be lost, and a new leader knows nothing of its predecessor's. So the leader states a level: each second it names what is still wanted, and an executor drops what has gone unnamed for 5 s of its own ticks. It says so when it does, in case the leader was only slow.
 An order that has waited may name a checkpoint that has been deleted since. If it then cannot be read, it is asked for again, and not refused.
+
+## Measured
+
+The review's scripts, once each, on a debug build and a busy machine:
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Another team's `start`, after 16 traces of a hostile text | no answer in a minute | 0.1 s |
+| Another team's dry run, beside 32 that hang | 98 s | 0.1 s |
+| An executor of 1 GiB, after 40 forks whose callers leave | 2.5 GiB | 220 MiB |
+| The leader, with eight large listings | over 1,000 MiB | 47 MiB |
+| The leader, after an upload with a deep path | 2 GB | 16 MiB |
+
+The time that a rollback of 1,000 programs takes through the queue has not been measured.

@@ -1,6 +1,6 @@
 # A rewritten path reached the state handler
 
-**Found by** an independent review, among the limits that `SECURITY.md` listed.
+**Found by** an independent review, among the limits that `SECURITY.md` listed. What follows is from reading the code, and was not run on 0.5.0.
 
 **How it showed.** A Go program took its route from the query. A user's `PUT` thus reached `/.driftwood/state`, and replaced the program's state. The anchor withheld only the answer.
 

@@ -1,6 +1,6 @@
 # A short token went into the audit log, and a flood emptied it
 
-**Found by** an independent review, among the limits that `SECURITY.md` listed.
+**Found by** an independent review, among the limits that `SECURITY.md` listed. What follows is from reading the code, and was not run on 0.5.0.
 
 **How it showed.** A cluster's token of under 12 bytes that was put in a URL stayed in the entry. And any token could push out every entry of a kind, with 16,384 calls.
 

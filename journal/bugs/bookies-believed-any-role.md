@@ -1,6 +1,6 @@
 # Journal and store nodes believed a server of any role
 
-**Found by** an independent review, among the limits that `SECURITY.md` listed.
+**Found by** an independent review, among the limits that `SECURITY.md` listed. What follows is from reading the code, and was not run on 0.5.0.
 
 **How it showed.** With the metadata nodes down, a listener on one's port showed the certificate of an anchor on the same machine. Bookies asked it for their sessions, and would have believed what it said of their ledgers.
 
