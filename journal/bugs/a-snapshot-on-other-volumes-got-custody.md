@@ -13,6 +13,7 @@ So an id that 0.5.0 noted still matches, and is replaced at the first raise, and
 The members of a RAID array, which are replaced while it runs.
 
 **Tests.** `a_snapshot_on_other_volumes_or_machines_is_doubted_and_a_release_that_names_them_is_not`, and `another_volume_or_machine_shows_and_another_number_does_not`.
+By hand, with embedded metadata on a loop device, a copy of the image and another machine id were each doubted, and the original was not.
 
 **Cost.** Moving all metadata nodes at once to other machines or volumes, or the embedded metadata, now needs one `claim-store`.
 

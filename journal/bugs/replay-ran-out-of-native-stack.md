@@ -29,11 +29,11 @@ Nor would it have mended the second case, where the replay needs all that the ru
 
 **What is left.** Frames may be larger on another kind of processor. A capture in the middle of a replay is not journaled, so a run that follows one has only the rule of 1 MiB until its own first capture.
 
-## The third fix: a capture in the middle of a replay
+## An attempt for a capture in the middle of a replay
 
-It was made to show with a guest that is captured 40 frames down in a replay, replays one more chunk, goes live, and recurses to the very edge. A replay of the whole journal overflowed.
-A program that has been unwound in a replay, for a capture or by the rule of 1 MiB, now empties its stack once more as it goes live. That is journaled like any other, so no format changes, and no replay does.
+**The idea.** A program that has been unwound in a replay sets `must_empty_stack` as it goes live. The run then journals `EmptyStack` like any other, so no format changes, and no replay does. That is three lines.
 
-**Test.** `a_replay_has_native_stack_for_a_run_that_followed_a_capture_in_the_middle_of_a_replay`.
+**Why it was taken back.** Its test passed without it too, so the bug has not been shown. That guest was captured 40 frames down in a replay, replayed one more chunk, went live, and recursed to the very edge.
+But it had finished no host call by the capture, and a replay stops after its last finished call, so it was probably captured before its start. The next try should have it yield before it first blocks.
 
-**Cost.** One unwinding at the start of such a run. Frames that are larger on another kind of processor remain: there was no second kind to try, and Wasmtime cannot give a replay more stack than a run.
+Frames that are larger on another kind of processor were not tried, for want of a second kind.

@@ -101,7 +101,6 @@ impl Program {
     /// Moves the frames of a guest that is stopped at a host call off the native stack. It cannot tell.
     pub(super) fn unwind(&mut self) -> Result<(), Fault> {
         if !self.guest.is_parked() {
-            self.was_unwound_in_replay |= !self.recorder.lock().is_live();
             self.recorder.lock().interrupt = Some(Interrupt::Unwind);
             while !self.guest.is_parked() {
                 self.guest.run()?;

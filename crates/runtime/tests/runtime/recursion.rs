@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_runtime::{Code, Fault, Input, Program, Step};
+use driftwood_runtime::{Code, Fault, Input, Step};
 
 use crate::guests::{self, ENGINE};
 use crate::rig::{FakeWorld, Rig, spec};
@@ -162,52 +162,6 @@ fn a_replay_has_native_stack_for_a_run_that_came_to_its_very_edge() {
         rig.program.deliver(Input::Stdin { bytes: [][..].into(), more: true });
         rig.run_until_idle();
         save(&mut rig);
-        rig.program
-            .deliver(Input::Stdin { bytes: depth.to_le_bytes().to_vec().into(), more: false });
-        while rig.step() == Ok(Step::Yielded) {}
-        rig
-    };
-    let depths = Vec::from_iter((20_000..30_000).step_by(8));
-    let fitting = depths.partition_point(|depth| run(*depth).program.exit_code() == Some(0));
-    assert!((1..depths.len()).contains(&fitting), "the edge is elsewhere");
-    run(depths[fitting - 1]).replay_on(&code).expect("the replay");
-}
-
-#[test]
-fn a_replay_has_native_stack_for_a_run_that_followed_a_capture_in_the_middle_of_a_replay() {
-    // It reads twice a few frames down, and then recurses to the depth that the second read says.
-    let read = "(drop (call $read (i32.const 0) (i32.const 0) (i32.const 1) (i32.const 16)))";
-    let code = guests::wat(&format!(
-        r#"(module
-            (import "wasi_snapshot_preview1" "fd_read" (func $read (param i32 i32 i32 i32) (result i32)))
-            (import "wasi_snapshot_preview1" "sched_yield" (func $yield (result i32)))
-            (memory (export "memory") 1)
-            (data (i32.const 0) "\08\00\00\00\04\00\00\00\00\00\01\00")
-            (global $levels (mut i32) (i32.const 0))
-            (func (export "_start") (call $down) (drop (call $yield)))
-            {})"#,
-        wide_recursion(
-            &format!(
-                "(global.set $levels (i32.add (global.get $levels) (i32.const 1)))
-                 (if (i32.eq (global.get $levels) (i32.const 40)) (then {read} {read}))"
-            ),
-            "(i32.load (i32.const 8))"
-        )
-    ));
-    let run = |depth: u32| {
-        let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
-        let mut heir = Program::new(&code, &rig.spec).unwrap();
-        for bytes in [&[][..], &[0; 4]] {
-            let replayed = rig.chunks.len();
-            rig.program.deliver(Input::Stdin { bytes: bytes.into(), more: true });
-            rig.run_until_idle();
-            rig.chunks[replayed..].iter().for_each(|it| heir.replay(it).unwrap());
-            if bytes.is_empty() {
-                heir.checkpoint().unwrap().unwrap();
-            }
-        }
-        heir.go_live(rig.world.clone(), None);
-        rig.program = heir;
         rig.program
             .deliver(Input::Stdin { bytes: depth.to_le_bytes().to_vec().into(), more: false });
         while rig.step() == Ok(Step::Yielded) {}
