@@ -4,7 +4,7 @@ import { carryOut } from "./api.js";
 import { byId, count, h, toast } from "./dom.js";
 import { link } from "./turns.js";
 
-/** @typedef {{name: string, path: string, id: number, turn: number}} Moment */
+/** `revisions` are the one that ran the turn, and the program's present one. @typedef {{name: string, path: string, id: number, turn: number, revisions: (number?)[]}} Moment */
 
 /** The form says which program it was drawn for, and the leader refuses if that is no longer the one with the name. @param {Moment} moment @param {boolean} mayRewind @returns {Element} */
 export function controls(moment, mayRewind) {
@@ -37,8 +37,10 @@ async function fork({ name, path, id, turn }) {
 }
 
 /** @param {Moment} moment @returns {Promise<void>} */
-async function rewind({ name, path, id, turn }) {
-  if (!confirm(`${name} will forget turn ${turn} and all later ones, and its connections will end. Calls that it has made are not undone.`)) return;
+async function rewind({ name, path, id, turn, revisions: [then, now] }) {
+  const code = then ? `the code of revision ${then}` : "the code that it had then";
+  const warning = then === now ? "" : " That is not its present revision, and no earlier release or rollback will replace its code.";
+  if (!confirm(`${name} will forget turn ${turn} and all later ones, and its connections will end. Calls that it has made are not undone. It will run ${code}.${warning}`)) return;
   toast(`rewind ${name}…`);
   const done = await (await carryOut(`${path}/rewind?id=${id}`, { before: turn, request: unique() })).json();
   toast(`rewind ${name}: done. The paused fork ${done.fork} keeps what it left behind, with ${count(done.effects.length + done.unlisted_effects, "call")}.`);

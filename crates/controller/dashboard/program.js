@@ -36,7 +36,7 @@ export function draw(name, address, nodes) {
   byId("turn").hidden = !program || !isTurn;
   byId("program-details").hidden = !program || isTurn;
   if (byId("turn").hidden) ["turn-caveat", "turn-body", "going-back"].forEach((id) => byId(id).replaceChildren());
-  else turn.draw(name, pathOf(name), program.id, number);
+  else turn.draw(name, pathOf(name), program, number);
   if (byId("program-details").hidden) return ["turns", "older-turns", "incarnations", "streams", "logs-caveat", "logs"].forEach((id) => byId(id).replaceChildren());
   turns.draw(name, pathOf(name), program.id, address);
   present(byId("incarnations"), fact, incarnations);
@@ -59,6 +59,7 @@ function overview(program) {
   const bytes = layers.reduce((total, layer) => total + layer.bytes, 0);
   const rows = [
     ["App", h("a", { href: `#${new URLSearchParams({ app: program.app })}` }, program.app)],
+    ["Revision", program.revision?.toString()],
     ["Started", new Date(program.started_at_ms).toLocaleString()],
     ["Executor", program.executor],
     ["Standbys", program.standbys.join(", ")],

@@ -8,7 +8,7 @@ import * as releases from "./releases.js";
 /** @import { Fact } from "./facts.js" */
 /** @typedef {{cpu_millicores: number, memory_bytes: number, storage_bytes: number}} Usage */
 /** @typedef {{name: string, programs: Record<string, number>, usage: Usage} & import("./releases.js").Released} App */
-/** @typedef {{name: string, app: string, state: string, stopping: boolean, held: boolean, paused: boolean, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
+/** @typedef {{name: string, app: string, revision: number?, state: string, stopping: boolean, held: boolean, paused: boolean, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
 
 const PAGE = 50;
 const USAGE = ["Cores", "Memory", "Storage"];
@@ -40,7 +40,7 @@ export function draw(address) {
 
   /** @type {Fact<Program[]>} */
   const found = know(`programs?${query(address)}`, { isSearch: true });
-  const header = ["Name", "App", "State", "Executor", ...USAGE, "Labels"];
+  const header = ["Name", "App", "Revision", "State", "Executor", ...USAGE, "Labels"];
   present(byId("listing"), found, (all) => (all.length ? grid(header, all.slice(0, PAGE).map(programRow)) : faint("No program matches.")));
   const [filter, programs] = [Object.fromEntries(address), found.value ?? []];
   show(
@@ -76,7 +76,7 @@ function appRow({ name: app, programs, usage, ...rest }) {
 
 /** @param {Program} program @returns {unknown[]} */
 function programRow(program) {
-  const { name, app, executor, labels, usage } = program;
+  const { name, app, revision, executor, labels, usage } = program;
   const text = Object.entries(labels).map((label) => label.join("=")).join("  ");
-  return [h("a", { class: "name", href: link({ program: name }), title: name }, name), app, badges(program), executor, ...figures(usage), text];
+  return [h("a", { class: "name", href: link({ program: name }), title: name }, name), app, revision?.toString(), badges(program), executor, ...figures(usage), text];
 }

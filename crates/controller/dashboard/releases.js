@@ -1,6 +1,7 @@
 // One app's revisions, how far its rollout has got, and the commands that say which revision its programs run.
 
-import { byId, command, count, faint, grid, h, time } from "./dom.js";
+import { carryOut } from "./api.js";
+import { byId, count, faint, grid, h, time, toast } from "./dom.js";
 import { know } from "./facts.js";
 import { present } from "./present.js";
 
@@ -9,17 +10,23 @@ import { present } from "./present.js";
 /** @typedef {"upgrade" | "keep_code" | {canary?: {share: number}, rollback?: object}} Kind */
 /** @typedef {{revision: number, kind: Kind, stopped: string?, up_to_date: number, under_way: number, waiting: number, not_tried: number, failures: {new: number, rest: number}, rewound: number, turns_left_behind: number}} Rollout */
 /** @typedef {{name: string, revision: number, revisions: Count[], rollout: Rollout?}} Released */
-/** @typedef {{revision: number, deployed_at_ms: number?, changes: string[], current: boolean}} Revision */
+/** @typedef {{revision: number, deployed_at_ms: number?, changes: string[], current: boolean, way_back: boolean}} Revision */
 /** @typedef {{name: string, hitch: string, why: string}} Straggler */
 
 const STRAGGLERS_SHOWN = 50;
 /** By a button's value: its label, its route, its body, and what it asks first. @type {Record<string, [string, string, object, string]>} */
 const COMMANDS = {
-  upgrade: ["Upgrade all", "upgrade", {}, "All its programs will get the current revision."],
-  promote: ["Promote", "promote", {}, "All its programs will get the canary's revision."],
+  upgrade: ["Upgrade all", "upgrade", {}, "All its programs will get that revision."],
+  promote: ["Promote", "promote", {}, "All its programs will get that revision."],
   rollback: ["Roll back", "rollback", {}, "Its programs will take their state to the earlier code. Failed ones lose their last turn."],
   keep: ["Roll back, keeping the state", "rollback", { keep_state: true }, "The earlier code's handlers will get the newer state."],
   rewind: ["Roll back and rewind", "rollback", { rewind: true }, "Its programs will forget every turn since their upgrade, and their connections will end."],
+};
+/** The controller's advice is for the command line. @type {Record<string, string>} */
+const FLAGS = {
+  "`--keep-state`": `“${COMMANDS.keep[0]}”`,
+  "`--rewind`": `“${COMMANDS.rewind[0]}”`,
+  "`--to`": "the menu",
 };
 /** @type {Record<string, string>} */
 const STOPS = {
@@ -31,13 +38,28 @@ const STOPS = {
 byId("rollout").addEventListener("submit", (event) => {
   event.preventDefault();
   const form = /** @type {HTMLFormElement} */ (event.target);
-  const { app } = form.dataset;
+  const { app, current, wayBack } = form.dataset;
   const [label, route, body, warning] = COMMANDS[/** @type {HTMLButtonElement} */ (event.submitter).value];
   const to = (route === "rollback" && Number(form.querySelector("select").value)) || undefined;
-  if (!confirm(`${label}: ${app}${to ? `, to revision ${to}` : ""}? ${warning}`)) return;
-  command(`${route} ${app}`, `apps/${encodeURIComponent(app)}/${route}`, { ...body, to });
+  // The leader refuses if a deploy has come between the dialog and its answer.
+  const revision = Number(route === "rollback" ? (to ?? wayBack) : current) || undefined;
+  if (!confirm(`${label}: ${app}${revision ? `, to revision ${revision}` : ""}? ${warning}`)) return;
   form.reset();
+  steer(`${route} ${app}`, `apps/${encodeURIComponent(app)}/${route}`, { ...body, to, revision }).catch((error) => toast(withButtons(error.message)));
 });
+
+/** The answer comes once the rollout has begun. @param {string} what @param {string} path @param {object} body @returns {Promise<void>} */
+async function steer(what, path, body) {
+  toast(`${what}…`);
+  /** @type {Rollout} */
+  const { revision } = await (await carryOut(path, body)).json();
+  toast(`${what}: programs are being given revision ${revision}. Releases shows how far that is.`);
+}
+
+/** @param {string} advice @returns {string} */
+function withButtons(advice) {
+  return advice.replaceAll(/`--[a-z-]+`/g, (flag) => FLAGS[flag] ?? flag);
+}
 
 /** For the table of apps. @param {Released} app @returns {string} */
 export function summary({ revisions, rollout }) {
@@ -91,8 +113,11 @@ function progress(rollout) {
 function controls({ name, revision: current, rollout }, revisions) {
   const verbs = [isCanary(rollout) ? "promote" : "upgrade", "rollback", "keep", "rewind"];
   const earlier = revisions.filter((it) => it.revision < current).map(({ revision }) => h("option", { value: revision }, `to revision ${revision}`));
-  const target = h("select", { "aria-label": "Where a rollback goes" }, h("option", { value: "" }, "to the revision before"), earlier.toReversed());
-  return h("form", { "data-app": name }, verbs.map((value) => h("button", { value }, COMMANDS[value][0])), target);
+  const wayBack = revisions.find((it) => it.way_back)?.revision ?? "";
+  const usual = h("option", { value: "" }, `to the revision before${wayBack && `, which is ${wayBack}`}`);
+  const target = h("select", { "aria-label": "Where a rollback goes" }, usual, earlier.toReversed());
+  const shown = { "data-app": name, "data-current": current, "data-way-back": wayBack };
+  return h("form", shown, verbs.map((value) => h("button", { value }, COMMANDS[value][0])), target);
 }
 
 /** @param {Straggler[]} all @returns {unknown} */
@@ -100,7 +125,7 @@ function stragglers(all) {
   const rows = all.slice(0, STRAGGLERS_SHOWN).map(({ name, hitch, why }) => [
     h("a", { href: `#${new URLSearchParams({ program: name })}` }, name),
     hitch.replaceAll("_", " "),
-    why.split("\n")[0],
+    withButtons(why.split("\n")[0]),
   ]);
   return rows.length ? [grid(["Program", "Hitch", "Why"], rows), all.length > rows.length ? faint("There are more.") : null] : null;
 }

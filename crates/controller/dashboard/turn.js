@@ -13,8 +13,8 @@ import { link, marks, outcome, timeline, took } from "./turns.js";
 
 /** @typedef {{page?: Element, replaying?: Replaying}} Reading */
 
-/** @param {string} name @param {string} path @param {number} id @param {number} number @returns {void} */
-export function draw(name, path, id, number) {
+/** @param {string} name @param {string} path @param {{id: number, revision: number?}} program @param {number} number @returns {void} */
+export function draw(name, path, { id, revision }, number) {
   /** @type {Fact<TurnList>} */
   const around = know(`${path}/turns?id=${id}&after=${Math.max(number - 2, 0)}&limit=3`, { isSearch: true });
   const listed = around.value?.turns ?? [];
@@ -22,7 +22,7 @@ export function draw(name, path, id, number) {
   const step = (/** @type {Turn} */ to, /** @type {string} */ text) => (to ? h("a", { href: link(name, { turn: to.turn }) }, text) : null);
   show(byId("turn-title"), `Turn ${number}`, h("nav", {}, h("a", { href: link(name) }, "All turns"), step(earlier, "Earlier"), step(later, "Later")));
   const kept = !around.isOld && listed.find((it) => it.turn === number);
-  show(byId("going-back"), kept ? controls({ name, path, id, turn: number }, !kept.left_behind) : null);
+  show(byId("going-back"), kept ? controls({ name, path, id, turn: number, revisions: [kept.revision, revision] }, !kept.left_behind) : null);
   if (!around.value && !around.error) return void byId("turn-body").replaceChildren();
 
   // Each reading is a replay and a line in the audit log, so a turn is read again only once it has finished.

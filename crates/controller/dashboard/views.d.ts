@@ -44,6 +44,7 @@ export interface Inspection {
   name: string;
   id: number;
   app: string;
+  revision: number | null;
   state: string;
   stopping: boolean;
   held: boolean;

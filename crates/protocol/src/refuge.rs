@@ -30,6 +30,9 @@ pub struct OldCode {
     /// From level 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<CodeDigest>,
+    /// The revision that the program went to. From level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_revision: Option<u64>,
     /// From its spec.
     pub predecessor: Option<String>,
     /// Whether only a [pause](crate::permit::Hold::Paused) kept it from failing.

@@ -140,7 +140,7 @@ async fn ship(operator: &Operator, release: Release, history: &str) -> Steer {
     }
     sleep(chance::millis(0..chance::pick(&[1_000, 8_000, 20_000]))).await;
     let rewind = release == Release::Forgetful;
-    steer(Steer::Rollback(Rollback { rewind, keep_state: !rewind, to: None })).await
+    steer(Steer::Rollback(Rollback { rewind, keep_state: !rewind, ..Rollback::default() })).await
 }
 
 /// Waits until nothing is left to do, and returns whether no program has been given up on.

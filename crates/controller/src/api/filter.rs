@@ -231,7 +231,7 @@ impl Filter for BTreeMap<String, Quota> {
 
 impl Filter for RevisionView {
     fn filter(&mut self, _: &Grant) -> bool {
-        pass!(self => RevisionView { revision, module, deployed_at_ms, changes, current });
+        pass!(self => RevisionView { revision, module, deployed_at_ms, changes, current, way_back });
         true
     }
 }

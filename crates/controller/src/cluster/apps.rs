@@ -140,8 +140,8 @@ impl Apps {
     }
 
     /// What is needed to make `old` again, once the program has been given new code.
-    pub fn old_code(&self, old: &Spec, was_paused: bool) -> Option<OldCode> {
-        self.revisions.get(&old.app)?.old_code(old, was_paused)
+    pub fn old_code(&self, old: &Spec, new: &Spec, was_paused: bool) -> Option<OldCode> {
+        self.revisions.get(&old.app)?.old_code(old, new, was_paused)
     }
 
     /// The spec that was upgraded to `new`, with the limits and rules of that.

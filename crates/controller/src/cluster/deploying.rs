@@ -149,6 +149,7 @@ impl Cluster {
             deployed_at_ms: it.deployed_at_ms,
             changes: earlier.map(|earlier| changes(&earlier.app, &it.app)).unwrap_or_default(),
             current: it.number == revisions.current().number,
+            way_back: revisions.way_back(None).is_some_and(|back| back.number == it.number),
         });
         Ok(views.collect())
     }

@@ -119,8 +119,8 @@ impl Program {
 
     /// Whether only a pause kept the code of this period from failing.
     pub fn was_paused_in(&self, period: &Period) -> bool {
-        let old_code = self.old_code_of(&period.spec.uid).flatten().or(self.refuges_code());
-        period.is_old_code && old_code.is_some_and(|it| it.was_paused)
+        let in_refuge = self.refuges_code().filter(|_| period.is_old_code);
+        self.old_code_of(&period.spec.uid).unwrap_or(in_refuge).is_some_and(|it| it.was_paused)
     }
 
     /// What is known of the code with this `uid`, if the moment at which that handed over is kept.

@@ -24,6 +24,14 @@ pub enum Rewinder {
     Rollback,
 }
 
+/// How a program comes back from a rewind.
+pub struct Comeback {
+    pub spec: Spec,
+    pub overrides: Overrides,
+    /// Whether it runs only to give its state to other code.
+    pub hands_back: bool,
+}
+
 impl Cluster {
     pub(super) fn rewind(&mut self, name: &str, mut how: Rewind) -> Result<Goal, Refusal> {
         check_request(how.request.as_ref())?;
@@ -113,9 +121,15 @@ impl Cluster {
         let program = self.surviving(id)?;
         let period = self.period_of(program, found);
         let period = period.ok_or_else(|| Pending.because("its history has changed meanwhile"))?;
-        let (spec, hands_back) = match by {
+        let Comeback { spec, overrides, hands_back } = match by {
             Rewinder::Operator => {
-                check_depth(&period).map(|()| (Spec::clone(&period.spec), false))?
+                check_depth(&period)?;
+                // A rollout would give it the code again, or take it further back.
+                let has_crossed_upgrade =
+                    period.is_old_code || period.spec.predecessor != program.spec.predecessor;
+                let serial = if has_crossed_upgrade { self.last_rollout_of(program) } else { 0 };
+                let spec = Spec::clone(&period.spec);
+                Comeback { spec, overrides: Overrides::all(serial), hands_back: false }
             }
             Rewinder::Rollback => self
                 .rolled_back(program, &period.spec)
@@ -126,13 +140,9 @@ impl Cluster {
         }
         let hold = program.hold_after_rewind(how, &period, found, hands_back);
         let is_paused = hold.is_paused();
-        // A rollout would give it the code again, or take it further back.
-        let has_crossed_upgrade =
-            period.is_old_code || spec.predecessor != program.spec.predecessor;
-        let overrides = Overrides::all(self.last_rollout_of(program));
         let carried = Some(Box::new(found.carried.clone()));
         let rescue = Rescue { carried, ..rescue_at(found, &period, is_paused) };
-        let history = history_from(&program.record.history, &period, rescue);
+        let history = history_from(program, &period, rescue);
         let name = program.spec.name.clone();
         let spec = spec.for_program(id, self.leader.random_uid(), name.clone());
 
@@ -162,10 +172,9 @@ impl Cluster {
         });
         self.forks.add(id, &self.fleet.program(id).expect("it survives").record);
         self.replace_spec(id, Arc::new(spec));
-        match by {
-            Rewinder::Operator if has_crossed_upgrade => self.add_overrides(id, overrides),
-            Rewinder::Operator => {}
-            Rewinder::Rollback => self.count_rewind(id, found.turns),
+        self.add_overrides(id, overrides);
+        if by == Rewinder::Rollback {
+            self.count_rewind(id, found.turns);
         }
         self.rewinds.handle_decided(id, kept);
         let left = found.turns.map(|it| format!(", and left {it} behind")).unwrap_or_default();
@@ -209,12 +218,12 @@ impl Program {
 }
 
 /// The way back to the old code stays open, unless that would name a second program's layers.
-fn history_from(old: &History, period: &Period, rescue: Rescue) -> History {
+fn history_from(program: &Program, period: &Period, rescue: Rescue) -> History {
     let parent = Parent::new(&period.spec, period.lineage.clone(), Some(rescue));
-    let refuge = old
-        .refuge
-        .clone()
-        .filter(|it| it.old_code.is_some() && it.lineage.parent.is_none() && !period.is_old_code);
+    let follows_it = !period.is_old_code && period.spec.predecessor == program.spec.predecessor;
+    let refuge = program.record.history.refuge.clone();
+    let refuge =
+        refuge.filter(|it| it.old_code.is_some() && it.lineage.parent.is_none() && follows_it);
     let latest = Lineage { parent: Some(Box::new(parent)), ..Lineage::default() };
     History { latest, refuge, ..History::default() }
 }

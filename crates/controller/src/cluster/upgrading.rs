@@ -170,7 +170,7 @@ impl Cluster {
         };
         self.close_history(id, None);
         let Some(Program { spec: old, record, .. }) = self.fleet.program(id) else { return };
-        let old_code = self.apps.old_code(old, record.hold.is_paused());
+        let old_code = self.apps.old_code(old, &spec, record.hold.is_paused());
         if self.apps.note_upgrade(old, &spec) {
             self.unsaved.urgently(Key::App(spec.app.clone()));
         }
@@ -231,6 +231,7 @@ impl Cluster {
     fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>, overrides: Overrides) {
         let Some(old) = self.replace_spec(id, spec.clone()) else { return };
         self.fleet.change(id, |it| it.record.overrides = it.record.overrides.and(overrides));
+        self.sort_in_roll(id);
         let text = match spec.uid == old.uid {
             true => "has its app's latest limits and egress rules".to_owned(),
             false => format!("was upgraded to module {:.12}", spec.module.0),

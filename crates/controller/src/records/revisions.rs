@@ -181,11 +181,12 @@ impl Revisions {
         std::iter::successors(first, |it| self.get(it.deployed_over?))
     }
 
-    /// Names the code that a program is about to leave.
-    pub fn old_code(&self, old: &Spec, was_paused: bool) -> Option<OldCode> {
-        let revision = Revision::closest(self.line(None).chain(self.iter()), old)?.number;
+    /// Names the code that a program is about to leave for `new`.
+    pub fn old_code(&self, old: &Spec, new: &Spec, was_paused: bool) -> Option<OldCode> {
+        let [revision, next_revision] = [old, new]
+            .map(|it| Some(Revision::closest(self.line(None).chain(self.iter()), it)?.number));
         let (digest, predecessor) = (Some(old.code().digest()), old.predecessor.clone());
-        Some(OldCode { revision, digest, predecessor, was_paused })
+        Some(OldCode { revision: revision?, digest, next_revision, predecessor, was_paused })
     }
 
     /// One that has the code which this `program` has left.

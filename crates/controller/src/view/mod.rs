@@ -189,6 +189,9 @@ pub struct RevisionView {
     pub changes: Vec<String>,
     /// Whether new programs and upgrades get it.
     pub current: bool,
+    /// Whether a rollback that names no revision goes to it.
+    #[serde(default)]
+    pub way_back: bool,
 }
 
 /// What a program takes, or several together.

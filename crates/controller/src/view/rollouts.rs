@@ -16,6 +16,9 @@ pub struct UpgradeApp {
     pub keep_code: bool,
     /// Whether to give a program new code even if its files cannot be handed over.
     pub drop_files: bool,
+    /// The revision that the caller expects programs to get. It is refused if they would get another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 /// The body of `POST /v1/apps/NAME/promote`.
@@ -24,7 +27,7 @@ pub struct UpgradeApp {
 pub struct Promote {
     /// Whether to go ahead even if the canary has failed.
     pub force: bool,
-    /// The revision that the caller has seen as the canary. It is refused if another has been deployed since.
+    /// As in [`UpgradeApp`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
 }
@@ -39,6 +42,9 @@ pub struct Rollback {
     pub keep_state: bool,
     /// An earlier revision, instead of the one before.
     pub to: Option<u64>,
+    /// As in [`UpgradeApp`]. Unlike `to`, it does not vouch for code that some programs have never run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 /// A part of an app's programs. In JSON it is a number of percent.

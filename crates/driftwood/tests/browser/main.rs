@@ -112,7 +112,7 @@ fn the_dashboard_counts_programs_by_revision_and_rolls_an_app_back() -> Result<(
     ))?;
     cluster.command().args(["upgrade", "p"]).output()?;
     cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\nenv.CODE = 'fix'"))?;
-    browse("releases.mjs", &cluster).map(drop)
+    browse_with("releases.mjs", &cluster, &module.to_string_lossy()).map(drop)
 }
 
 fn chat_with_the_template(language: &str) -> Result<()> {

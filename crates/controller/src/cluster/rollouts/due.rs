@@ -57,7 +57,12 @@ pub fn next_step<'a>(revisions: &'a Revisions, program: &Program) -> Option<(Aim
         Health::HandingBack => it.rollout.is_rollback(),
         _ => !is_in_canary || it.rollout.is_canary() || it.rollout.is_rollback(),
     };
-    let aims = Aim::all(revisions).filter(|it| it.covers(program)).filter(may_act);
+    let aims = || Aim::all(revisions).filter(|it| it.covers(program));
+    // No earlier rollout takes away the code that a rollback has gone back to.
+    let met =
+        aims().find(|it| it.rollout.is_rollback() && it.target.app.has_code_of(&program.spec));
+    let first_serial = met.map_or(0, |it| it.rollout.serial);
+    let aims = aims().filter(|it| it.rollout.serial >= first_serial).filter(may_act);
     let steps = aims.map(|it| (it, it.asks_of(program, health))).filter(|it| it.1 != Due::Nothing);
     // A canary waits for a rollback, or it would be given the state that the bad code has spoilt.
     let (aim, due) = steps.min_by_key(|(aim, due)| {
@@ -119,12 +124,13 @@ impl<'a> Aim<'a> {
     }
 
     /// What a rollback makes of a program that it rewinds to a moment at which that was `then`.
-    pub fn spec_after_rewind(self, program: &Program, then: &Spec) -> Spec {
+    pub fn spec_after_rewind(self, program: &Program, then: &Spec, hands_back: bool) -> Spec {
         let limits = self.limits_for(program);
-        // That code only gives its state, for which it needs all the memory that it has had.
-        if self.left_by(then).is_some() {
+        // That code only gives its state, and may be short of memory for it. But it must not pass for another revision.
+        if hands_back {
             let memory_bytes = then.memory_bytes.max(limits.memory_bytes);
-            return Spec { memory_bytes, ..then.clone() };
+            let raised = Spec { memory_bytes, ..then.clone() };
+            return if self.left_by(&raised) == self.left_by(then) { raised } else { then.clone() };
         }
         let has_later_limits = self.limits_from.0.serial != self.rollout.serial;
         let mut earlier = self.revisions.iter().filter(|it| it.number <= self.target.number);
@@ -139,6 +145,12 @@ impl<'a> Aim<'a> {
         let beneath = self.revisions.rollouts().find(|it| it.serial < self.rollout.serial);
         let serial = beneath.map_or(0, |it| it.serial);
         if takes_code { Overrides::all(serial) } else { Overrides::limits(serial) }
+    }
+
+    /// Whether this rollback has the program give its state to other code.
+    pub fn takes_state_of(self, program: &Program) -> bool {
+        matches!(self.rollout.kind, RolloutKind::Rollback { rewinds, .. }
+            if self.takes_code_back(program, rewinds) == Some(Due::Upgrade))
     }
 
     fn covers(self, program: &Program) -> bool {

@@ -25,12 +25,13 @@ use driftwood_protocol::{ProgramId, Spec};
 use rand::Rng;
 
 use self::comparison::Comparison;
-use self::due::{Aim, next_step};
+use self::due::{Aim, Due, next_step};
 pub use self::rolls::Rolls;
 use self::way_back::WayBack;
 use super::Cluster;
 use super::fleet::Program;
 use super::goals::Goal;
+use super::rewinding::Comeback;
 use crate::records::{Baseline, Key, Overrides, Revision, Revisions, Rollout};
 use crate::view::RefusalKind::{Conflict, Invalid};
 use crate::view::{Promote, Refusal, Rollback, RolloutKind, Share, Stop, UpgradeApp};
@@ -60,6 +61,7 @@ impl Cluster {
             return Ok(Goal::Deployed(app));
         }
         let current = revisions.current().number;
+        check_expected(&app, &revisions, &steer)?;
         let to_all = Rollout::new(id, current, RolloutKind::Upgrade, self.fleet.next_id());
         let rollout = match steer {
             Steer::Upgrade(UpgradeApp { at_once: Some(0), .. }) => {
@@ -70,17 +72,10 @@ impl Cluster {
                     .because(format!("`{app}` has a canary, whose limits and rules are on trial"))
                     .help(format!("first run `driftwood promote {app}` or `rollback {app}`")));
             }
-            Steer::Upgrade(UpgradeApp { at_once, keep_code, drop_files }) => {
+            Steer::Upgrade(UpgradeApp { at_once, keep_code, drop_files, .. }) => {
                 self.check_canary(&app, &revisions)?;
                 let kind = if keep_code { RolloutKind::KeepCode } else { RolloutKind::Upgrade };
                 Rollout { kind, at_once, drop_files, ..to_all }
-            }
-            Steer::Promote(Promote { revision: Some(seen), .. }) if seen != current => {
-                return Err(Conflict
-                    .because(format!("revision {seen} is not the canary of `{app}`"))
-                    .help(format!(
-                        "revision {current} is current; see `driftwood history {app}`"
-                    )));
             }
             Steer::Promote(Promote { force, .. }) => match revisions.rollout() {
                 Some(it) if it.is_canary() && force => to_all,
@@ -159,22 +154,32 @@ impl Cluster {
 
     /// The `uid` of the code to whose hand-over a rollback rewinds the program.
     pub(super) fn rollbacks_hand_over(&self, program: &Program) -> Option<String> {
-        let WayBack::HandOver(uid) = self.rollback_of(program)?.way_back(program) else {
+        let WayBack::HandOver(uid) = self.rollback_of(program)?.0.way_back(program) else {
             return None;
         };
         Some(uid.clone())
     }
 
-    /// What a rollback makes of a program that it rewinds to a moment at which that was `then`, and whether that code
-    /// is to go.
-    pub(super) fn rolled_back(&self, program: &Program, then: &Spec) -> Option<(Spec, bool)> {
-        let aim = self.rollback_of(program)?;
-        Some((aim.spec_after_rewind(program, then), aim.left_by(then).is_some()))
+    /// What a rollback makes of a program that it rewinds to a moment at which that was `then`.
+    pub(super) fn rolled_back(&self, program: &Program, then: &Spec) -> Option<Comeback> {
+        let (aim, due) = self.rollback_of(program)?;
+        let is_later = aim.left_by(then).is_some();
+        let hands_back = is_later && aim.takes_state_of(program);
+        let mut overrides = aim.overrides(due == Due::RewindUpgrade);
+        // Once its hand-over has gone, nothing else says that a later revision only repeats this code.
+        if is_later && !hands_back {
+            overrides.code = aim.rollout.serial;
+        }
+        Some(Comeback {
+            spec: aim.spec_after_rewind(program, then, hands_back),
+            overrides,
+            hands_back,
+        })
     }
 
-    fn rollback_of(&self, program: &Program) -> Option<Aim<'_>> {
-        let (aim, _) = next_step(self.apps.revisions(&program.spec.app).ok()?, program)?;
-        aim.rollout.is_rollback().then_some(aim)
+    fn rollback_of(&self, program: &Program) -> Option<(Aim<'_>, Due)> {
+        let step = next_step(self.apps.revisions(&program.spec.app).ok()?, program);
+        step.filter(|(aim, _)| aim.rollout.is_rollback())
     }
 
     fn check_canary(&self, app: &str, revisions: &Revisions) -> Result<(), Refusal> {
@@ -199,7 +204,7 @@ impl Cluster {
         &mut self,
         app: &str,
         revisions: &mut Revisions,
-        &Rollback { rewind, keep_state, to }: &Rollback,
+        &Rollback { rewind, keep_state, to, .. }: &Rollback,
         to_all: Rollout,
     ) -> Result<Rollout, Refusal> {
         if rewind && keep_state {
@@ -234,12 +239,28 @@ impl Cluster {
                     "revision {new} of `{app}` has no `[upgrade]`, and the handlers of revision {old} may misread its state"
                 ))
                 .help(
-                    "add `--keep-state` if they can read it, or `--rewind` to take each program back to the moment of its upgrade",
+                    "use `--keep-state` if they can read it, or `--rewind` to take each program back to the moment of its upgrade",
                 ));
         }
         self.bind_secrets(&target.app.manifest)?;
         revisions.go_back(target.number);
         Ok(rollout)
+    }
+}
+
+/// A page may have shown a revision for minutes before its user agrees to it.
+fn check_expected(app: &str, revisions: &Revisions, steer: &Steer) -> Result<(), Refusal> {
+    let (expected, due) = match *steer {
+        Steer::Upgrade(UpgradeApp { revision, .. }) | Steer::Promote(Promote { revision, .. }) => {
+            (revision, Some(revisions.current()))
+        }
+        Steer::Rollback(Rollback { revision, to, .. }) => (revision, revisions.way_back(to)),
+    };
+    match expected.zip(due.map(|it| it.number)) {
+        Some((expected, due)) if expected != due => Err(Conflict
+            .because(format!("`{app}` has changed meanwhile: this would give its programs revision {due}, and not {expected}"))
+            .help("look at its revisions again")),
+        _ => Ok(()),
     }
 }
 

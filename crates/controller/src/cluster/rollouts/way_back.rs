@@ -11,7 +11,6 @@
 use driftwood_protocol::refuge::OldCode;
 
 use super::due::Aim;
-use crate::cluster::apps::respecify;
 use crate::cluster::fleet::Program;
 
 #[derive(Clone, Copy)]
@@ -39,7 +38,7 @@ impl Aim<'_> {
     pub fn way_back(self, program: &Program) -> WayBack<'_> {
         let spec = &program.spec;
         let mut standing = match self.left_by(spec) {
-            Some(_) => Standing::Withdrawn,
+            Some(_) => self.standing_of_later(program, spec.predecessor.as_ref()),
             None if self.target.app.has_code_of(spec) => Standing::Target,
             None => Standing::Older,
         };
@@ -66,12 +65,26 @@ impl Aim<'_> {
     }
 
     fn standing_of(self, program: &Program, code: &OldCode) -> Standing {
-        let revision = self.revisions.of_old_code(code, &program.spec);
-        match revision.and_then(|it| respecify(&it.app, &program.spec).ok()) {
-            Some(then) if self.target.app.has_code_of(&then) => Standing::Target,
-            Some(then) if self.left_by(&then).is_some() => Standing::Withdrawn,
-            None if code.revision > self.target.number => Standing::Withdrawn,
-            _ => Standing::Older,
+        match self.revisions.of_old_code(code, &program.spec) {
+            Some(it)
+                if it.app.code_for(&program.spec) == self.target.app.code_for(&program.spec) =>
+            {
+                Standing::Target
+            }
+            _ if code.revision <= self.target.number => Standing::Older,
+            _ => self.standing_of_later(program, code.predecessor.as_ref()),
+        }
+    }
+
+    /// For the code that followed this `predecessor`, and that a revision after the target has. That revision may only
+    /// repeat code which the program has had since an earlier one.
+    fn standing_of_later(self, program: &Program, predecessor: Option<&String>) -> Standing {
+        let came_as = predecessor.and_then(|it| program.old_code_of(it)??.next_revision);
+        let all = program.record.archive.hand_overs().filter_map(|it| it.1);
+        let left_as = all.filter(|it| it.predecessor.as_ref() == predecessor).map(|it| it.revision);
+        match left_as.chain(came_as).any(|it| it <= self.target.number) {
+            true => Standing::Older,
+            false => Standing::Withdrawn,
         }
     }
 

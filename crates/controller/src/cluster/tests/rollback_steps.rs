@@ -198,6 +198,21 @@ fn a_rewinding_rollback_keeps_the_turns_since_an_earlier_rollback() {
 }
 
 #[test]
+fn a_rewinding_rollback_undoes_no_upgrade_whose_code_a_later_revision_only_repeats() {
+    for has_target in [true, false] {
+        let mut world = World::with_programs(1, 1, 1);
+        world.release("two", "");
+        world.deploy("three");
+        if has_target {
+            world.release("three", "");
+        }
+        world.deploy_with("two", "");
+        roll_back(&mut world, Rollback { to: Some(3), ..REWIND }).unwrap();
+        assert_eq!(world.settled().rewound, 0);
+    }
+}
+
+#[test]
 fn a_later_deploy_gives_a_finished_rollback_nothing_to_do() {
     let mut world = World::with_programs(1, 1, 1);
     ["two", "three"].iter().for_each(|it| world.deploy_with(it, "upgrade.keep = ['x']"));

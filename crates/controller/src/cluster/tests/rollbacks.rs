@@ -11,8 +11,9 @@ use crate::cluster::{Answer, Command, Steer, keep};
 use crate::records::App;
 use crate::view::{Hitch, ProgramState, Refusal, Rollback};
 
-pub const KEEP_STATE: Rollback = Rollback { rewind: false, keep_state: true, to: None };
-pub const REWIND: Rollback = Rollback { rewind: true, keep_state: false, to: None };
+pub const KEEP_STATE: Rollback =
+    Rollback { rewind: false, keep_state: true, to: None, revision: None };
+pub const REWIND: Rollback = Rollback { rewind: true, keep_state: false, to: None, revision: None };
 
 pub fn roll_back(world: &mut World, how: Rollback) -> Result<Answer, Refusal> {
     world.steer(Steer::Rollback(how))

@@ -142,7 +142,7 @@ fn a_promotion_is_refused_if_the_canary_is_not_the_one_that_was_seen() {
     let mut world = World::with_programs(1, 1, 4);
     ["seen", "unseen"].iter().for_each(|it| world.deploy_canary(it, "50%"));
     let promote = |revision| Steer::Promote(Promote { force: true, revision: Some(revision) });
-    assert!(world.steer(promote(2)).unwrap_err().error.contains("revision 2 is not the canary"));
+    assert!(world.steer(promote(2)).unwrap_err().error.contains("revision 3, and not 2"));
     assert_eq!(world.settled().up_to_date, 2);
     (0..2).for_each(|_| _ = world.steer(promote(3)).unwrap());
     assert_eq!(world.settled().up_to_date, 4);

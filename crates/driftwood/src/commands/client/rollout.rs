@@ -60,7 +60,7 @@ impl Rollback {
         steer(
             client,
             &app,
-            &Steer::Rollback(view::Rollback { rewind, keep_state, to }),
+            &Steer::Rollback(view::Rollback { rewind, keep_state, to, revision: None }),
             None,
             format,
         )

@@ -54,7 +54,8 @@ impl Args {
         let Self { at_once, keep_code, drop_files, format, .. } = self;
         let wait = self.wait.map(Duration::from_secs);
         let Some(name) = &self.name else {
-            let steer = Steer::Upgrade(UpgradeApp { at_once, keep_code, drop_files });
+            let steer =
+                Steer::Upgrade(UpgradeApp { at_once, keep_code, drop_files, revision: None });
             let app = self.app.unwrap_or_default();
             return rollout::steer(client, &app, &steer, wait, format).await;
         };
