@@ -12,7 +12,7 @@ A history's refuge already had the moment of an upgrade, but only for two checkp
 The refuge stays, since it alone can name a fork's parent, and holders keep it.
 
 - A program with files is checkpointed as it hands over, so its point may have no records and thus no segment, which is where a spec is kept. The point therefore names the revision too.
-- Two are kept. An operator who is asked to choose a flag may try `--keep-state` first, and with one point that hand-over would have replaced the only good state.
+- Two are kept. An operator who is asked to choose a flag may try `--keep-state` first, and with one point that hand-over would have replaced the only good state. [All are kept now](points-that-are-whole.md).
 
 ## Where it differs from `rewind`
 

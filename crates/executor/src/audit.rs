@@ -8,6 +8,7 @@ use driftwood_protocol::control::Report;
 use driftwood_protocol::{KeyId, Layer, ProgramId};
 use driftwood_runtime::module_hash;
 
+use crate::history::segment::is_whole;
 use crate::mail::Outbox;
 use crate::scheduler::{Scheduler, Work};
 
@@ -35,7 +36,7 @@ impl Auditor {
 
     /// The same, but nobody is told. Returns the key that it is encrypted with, and a layer's joints.
     pub async fn read_stored(&self, object: &Object) -> Result<(KeyId, Option<Joints>), Error> {
-        let bytes = if let Object::Layer(_, layer) = object { layer.bytes } else { 0 };
+        let bytes = object.bytes().unwrap_or(0);
         let _turn = self.scheduler.turn_for(bytes).await;
         let (contents, key) = self.download(object).await?;
         let joints = || driftwood_image::Layer::reopen(contents).ok().map(|it| Joints::of(&it));
@@ -85,5 +86,6 @@ fn is_sound(object: &Object, bytes: Bytes) -> bool {
             matches!(driftwood_image::Layer::open(bytes), Ok(_) | Err(Corrupt::Unsupported(_)))
         }
         Object::Module(hash) => module_hash(&bytes) == *hash,
+        Object::Segment(_, segment) => is_whole(&bytes, segment.index_bytes),
     }
 }

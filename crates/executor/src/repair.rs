@@ -114,7 +114,12 @@ impl Repairer {
         if let Some((program, lineage)) = journal {
             findings.lacks_records = !self.restorer.can_read_records(program, &lineage).await;
         }
-        findings.conditions.extend(readings.into_iter().map(|(object, it)| (object, it.into())));
+        findings.conditions.extend(readings.into_iter().map(|it| match it {
+            (segment @ Object::Segment(..), Reading::UnderOldKey) => {
+                (segment, Condition::UnderOldKey)
+            }
+            (object, reading) => (object, reading.into()),
+        }));
         findings
     }
 

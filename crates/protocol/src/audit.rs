@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::holding::Moment;
+use crate::past::StoredSegment;
 use crate::{Layer, Lineage, ModuleHash, ProgramId};
 
 /// Something in the store that cannot be made again. Machine code can, though slowly, so whoever
@@ -13,6 +14,8 @@ pub enum Object {
     Layer(ProgramId, Layer),
     /// The code of an app or a program.
     Module(ModuleHash),
+    /// Some records of a kept point or of a fork's past. Only the store has it.
+    Segment(ProgramId, StoredSegment),
 }
 
 /// What objects are audited together.
@@ -20,7 +23,7 @@ pub enum Object {
 pub enum Subject {
     /// A module, which is one object.
     Module(ModuleHash),
-    /// The layers that a program's history names.
+    /// A program's layers and segments, whoever names them.
     Program(ProgramId),
 }
 
@@ -72,6 +75,8 @@ pub struct Findings {
 pub enum Condition {
     /// Every byte was read and checked.
     Sound,
+    /// The same, of a segment that must be written again under the present key.
+    UnderOldKey,
     /// A module that was missing or corrupt has been written again, and read back.
     Restored,
     /// It is missing or corrupt. Unless it has rewritten the checkpoint, the executor has no good copy.
@@ -98,13 +103,23 @@ impl Object {
         match self {
             Self::Layer(program, layer) => layer.key(*program),
             Self::Module(module) => module.key(),
+            Self::Segment(program, segment) => segment.key(*program),
+        }
+    }
+
+    /// Its size. That of a module is not recorded.
+    pub fn bytes(&self) -> Option<u64> {
+        match self {
+            Self::Layer(_, layer) => Some(layer.bytes),
+            Self::Module(_) => None,
+            Self::Segment(_, segment) => Some(segment.bytes),
         }
     }
 
     /// What it belongs to.
     pub fn subject(&self) -> Subject {
         match self {
-            Self::Layer(program, _) => Subject::Program(*program),
+            Self::Layer(program, _) | Self::Segment(program, _) => Subject::Program(*program),
             Self::Module(module) => Subject::Module(module.clone()),
         }
     }

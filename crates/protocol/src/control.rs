@@ -480,8 +480,6 @@ pub enum Report {
     RecordsCopied(ProgramId, u64, Result<Copied, Unread>),
     /// The answer to `DryRun`, or why that is worth another try.
     Tried(u64, Result<Box<crate::dry_run::Findings>, String>),
-    /// The store lacks the program's segment with this serial, or has it damaged.
-    SegmentLost(ProgramId, u64),
     /// The answer to `ReadPast`.
     PastRead(u64, Polled),
     /// On a new connection: the last `KeepTime`, and all the time since.

@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::past::Segment;
 use crate::rewind::{Carried, Turns};
 use crate::{Checkpoint, ClockShift, Lineage, ProgramId, Span, Spec};
 
@@ -28,7 +29,7 @@ pub struct Parent {
     pub checkpoint: Checkpoint,
     /// Likewise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub segments: Vec<crate::past::Segment>,
+    pub segments: Vec<Segment>,
     /// Likewise. They are all closed.
     pub spans: Vec<Span>,
     /// Likewise.
@@ -53,10 +54,29 @@ pub struct FailedFork {
     pub uid: String,
     /// Likewise.
     pub name: String,
-    /// All that it has journaled.
+    /// What it has journaled first, if the store has that. From level 5 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub segments: Vec<Segment>,
+    /// The rest.
     pub spans: Vec<Span>,
     /// How much of that counts.
     pub rescue: Rescue,
+}
+
+/// The records of one of the programs in a [`Parent`].
+pub struct Stretch<'a> {
+    /// That program.
+    pub id: ProgramId,
+    /// From its spec.
+    pub uid: &'a str,
+    /// The first chunk that its segments lack.
+    pub stored_until: u64,
+    /// The first that does not count. With none, all do that the spans hold.
+    pub end: Option<u64>,
+    /// Where they are.
+    pub segments: &'a [Segment],
+    /// Where the rest are.
+    pub spans: &'a [Span],
 }
 
 impl Parent {
@@ -69,7 +89,7 @@ impl Parent {
             let rescue = rescue.expect("a living fork is forked only once it has a checkpoint");
             // Only the last rescue's effects are ever shown.
             parent.rescues_mut().for_each(|it| it.effects.clear());
-            parent.forks.push(FailedFork { id, uid, name, spans, rescue });
+            parent.forks.push(FailedFork { id, uid, name, segments, spans, rescue });
             return *parent;
         }
         Self {
@@ -103,6 +123,27 @@ impl Parent {
         self.rescue.iter_mut().chain(self.forks.iter_mut().map(|it| &mut it.rescue))
     }
 
+    /// The records of each of those programs, oldest first.
+    pub fn stretches(&self) -> impl Iterator<Item = Stretch<'_>> {
+        let Self { id, uid, checkpoint, segments, spans, rescue, .. } = self;
+        let first = (*id, uid, checkpoint.chunks, rescue.as_ref(), segments, spans);
+        let later = self.forks.iter();
+        let later = later.map(|it| (it.id, &it.uid, 0, Some(&it.rescue), &it.segments, &it.spans));
+        std::iter::once(first).chain(later).map(|(id, uid, start, rescue, segments, spans)| {
+            let stored_until = segments.last().map_or(start, |it| it.chunks.end);
+            let end = rescue.map(|it| it.chunks).filter(|it| *it < u64::MAX);
+            Stretch { id, uid, stored_until, end, segments, spans }
+        })
+    }
+
+    /// The same, to change them.
+    pub fn stretches_mut(
+        &mut self,
+    ) -> impl Iterator<Item = (ProgramId, &mut Vec<Segment>, &mut Vec<Span>)> {
+        let later = self.forks.iter_mut().map(|it| (it.id, &mut it.segments, &mut it.spans));
+        std::iter::once((self.id, &mut self.segments, &mut self.spans)).chain(later)
+    }
+
     /// The spans of all those programs.
     pub fn all_spans(&self) -> impl Iterator<Item = &Span> {
         self.spans.iter().chain(self.forks.iter().flat_map(|it| &it.spans))
@@ -117,7 +158,8 @@ impl Parent {
     pub fn lineage(&self) -> Lineage {
         if let Some((last, earlier)) = self.forks.split_last() {
             let parent = Some(Box::new(Self { forks: earlier.to_vec(), ..self.clone() }));
-            return Lineage { spans: last.spans.clone(), parent, ..Lineage::default() };
+            let (segments, spans) = (last.segments.clone(), last.spans.clone());
+            return Lineage { segments, spans, parent, ..Lineage::default() };
         }
         let (checkpoint, spans) = (self.checkpoint.clone(), self.spans.clone());
         let Self { clock_shift, slept_until_ns, .. } = *self;

@@ -12,8 +12,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Object;
 use crate::holding::Moment;
-use crate::{Epoch, History, Layer, Tag};
+use crate::{Epoch, History, Layer, ProgramId, Tag};
 
 /// Why a checkpoint is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,8 +55,8 @@ impl Kept {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeepList {
     entries: BTreeSet<Kept>,
-    /// The keys of the program's [segments](crate::past::Segment) that kept points and forks name.
-    segments: BTreeSet<String>,
+    /// The program's [segments](crate::past::Segment) that kept points and forks name.
+    segments: BTreeSet<Object>,
     /// Set for a fork that has no checkpoint of its own saved. Only its drafts are apart from its parent.
     keeps_drafts: bool,
 }
@@ -99,14 +100,20 @@ impl KeepList {
         self.add(if may_condemn { Reason::Pinned } else { Reason::Pending }, layers);
     }
 
-    /// Adds the segment with this key.
-    pub fn add_segment(&mut self, key: String) {
-        self.segments.insert(key);
+    /// Adds a segment.
+    pub fn add_segment(&mut self, segment: Object) {
+        self.segments.insert(segment);
     }
 
-    /// Those keys.
-    pub fn segments(&self) -> &BTreeSet<String> {
-        &self.segments
+    /// The keys of those.
+    pub fn segments(&self) -> BTreeSet<String> {
+        self.segments.iter().map(Object::key).collect()
+    }
+
+    /// All that a record names, or is about to, if it is the list of this `program`.
+    pub fn objects(&self, program: ProgramId) -> BTreeSet<Object> {
+        let layers = self.recorded().flat_map(|it| &it.layers);
+        layers.map(|it| Object::Layer(program, *it)).chain(self.segments.iter().cloned()).collect()
     }
 
     /// Every entry, in the order of their reasons.
@@ -189,7 +196,7 @@ mod tests {
     use super::Reason::*;
     use super::*;
     use crate::refuge::Refuge;
-    use crate::{Checkpoint, Lineage, ProgramId, is_superseded};
+    use crate::{Checkpoint, Lineage, is_superseded};
 
     fn layer(serial: u64) -> Layer {
         Layer { epoch: Epoch(1), serial, tag: Tag(1 << 48), bytes: 1 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Object;
 use crate::rewind::Turns;
 use crate::turn::TurnNumber;
 use crate::{KeyId, Lineage, ModuleHash, Position, ProgramId, Span, Spec, Tag};
@@ -48,12 +49,39 @@ pub struct Segment {
     pub index_bytes: u64,
     /// It is encrypted with this key, or with a later one.
     pub key_id: KeyId,
+    /// Set if it is among the objects of another program than the one that wrote its chunks: a fork of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub under: Option<ProgramId>,
 }
 
-impl Segment {
+/// What it takes to find a [`Segment`] among a program's objects, and to check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Segment`")]
+pub struct StoredSegment {
+    pub serial: u64,
+    pub tag: Tag,
+    pub bytes: u64,
+    pub index_bytes: u64,
+}
+
+impl StoredSegment {
     /// Its key in the store, which sorts after those of all layers.
     pub fn key(&self, program: ProgramId) -> String {
         format!("{}records-{:010}-{}", program.prefix(), self.serial, self.tag)
+    }
+}
+
+impl Segment {
+    /// What the store has, if its chunks are this `program`'s.
+    pub fn object(&self, program: ProgramId) -> Object {
+        let Self { serial, tag, bytes, index_bytes, .. } = *self;
+        let stored = StoredSegment { serial, tag, bytes, index_bytes };
+        Object::Segment(self.under.unwrap_or(program), stored)
+    }
+
+    /// The key of that.
+    pub fn key(&self, program: ProgramId) -> String {
+        self.object(program).key()
     }
 
     /// The serial in `key`, if that is a segment's.
@@ -112,7 +140,7 @@ pub struct Place {
 /// All that is kept of one program, as the leader knows it at some moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
-    /// The program.
+    /// The program, or the one that a rewind has left it of.
     pub program: ProgramId,
     /// Oldest first. They may overlap, and may have gaps between them.
     pub points: Vec<Point>,
@@ -125,6 +153,11 @@ pub struct Past {
 }
 
 impl Past {
+    /// Who has written the chunks of this `uid`.
+    pub fn program_of(&self, uid: &str) -> ProgramId {
+        self.specs.iter().find(|it| it.uid == uid).map_or(self.program, |it| it.id)
+    }
+
     /// Ends the open spans where the reader's own log is `durable`.
     pub fn close(&mut self, durable: Position) {
         for span in self.points.iter_mut().flat_map(|it| &mut it.lineage.spans) {
@@ -177,13 +210,16 @@ impl Past {
     }
 }
 
-/// An order to write one segment: some that exist, and then the chunks that follow those in the logs.
+/// An order to write one segment: some that exist, and then the chunks that follow those in the logs. With neither,
+/// it is to have only the spec.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copying {
     /// Random, and repeated in the report.
     pub ticket: u64,
-    /// Whose records they are.
+    /// Among whose objects it is to be.
     pub program: ProgramId,
+    /// Whose records they are, if they are a part of a [past that it began with](crate::fork::Parent).
+    pub inherited_from: Option<ProgramId>,
     /// The new segment's.
     pub serial: u64,
     /// From the spec that wrote them.
@@ -200,6 +236,26 @@ pub struct Copying {
     pub from: u64,
     /// The one after the last. With none, it is to have all that the spans hold.
     pub end: Option<u64>,
+}
+
+impl Copying {
+    /// Whose records they are.
+    pub fn author(&self) -> ProgramId {
+        self.inherited_from.unwrap_or(self.program)
+    }
+
+    /// Puts the segment that it has brought among a lineage's `segments`. `current` is the cluster's key.
+    pub fn replace_in(&self, segments: &mut Vec<Segment>, new: Option<Segment>, current: KeyId) {
+        if let Some(new) = new {
+            segments.retain(|it| !self.merged.contains(it) || it.chunks.start < new.chunks.start);
+            segments.insert(segments.partition_point(|it| it.chunks.end <= new.chunks.start), new);
+        }
+        // Those that it has left are lost, and so need no key.
+        segments
+            .iter_mut()
+            .filter(|it| self.merged.contains(it))
+            .for_each(|it| it.key_id = current);
+    }
 }
 
 /// What has come of a [`Copying`].
@@ -242,6 +298,7 @@ mod tests {
             bytes: 1,
             index_bytes: 1,
             key_id: KeyId(1),
+            under: None,
         };
         let to = Some(Position(end.unwrap_or(99) + 1));
         let span = Span { epoch: Epoch(1), log: Boot(1), from: Position(stored), to };

@@ -130,8 +130,7 @@ impl Period {
     /// The part of a program's `past` that ends after so many `chunks` of what it was `then`. It keeps its
     /// `present` limits and rules, since the operator may have taken the old ones away for a reason.
     pub fn archived(past: &Past, present: &Spec, then: &Spec, chunks: u64) -> Option<Self> {
-        let lineage = past.lineage_to(&Place { uid: then.uid.clone(), chunks });
-        let lineage = lineage.filter(|it| it.parent.is_none())?;
+        let lineage = past.lineage_to(&Place { uid: then.uid.clone(), chunks })?;
         let is_old_code = then.code() != present.code();
         let spec = Arc::new(then.with_limits(present.limits()));
         Some(Self { spec, lineage, until: chunks, reaches_end: false, is_old_code })

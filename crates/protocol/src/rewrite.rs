@@ -32,13 +32,19 @@ impl Layer {
 /// Whether the object at `key` is a layer that the program can never need, given that it needs `named`.
 /// Later captures may be about to be reported, and so may rewrites of any of those.
 pub fn is_superseded(key: &str, program: ProgramId, named: &BTreeSet<Layer>) -> bool {
-    let is_after = |layer: Layer| key > layer.key(program).as_str();
-    let may_be_rewrite = |it: &Layer| {
-        is_after(it.last_of_its_count()) && !is_after(Layer { tag: Tag(u64::MAX), ..*it })
-    };
-    named.last().is_some_and(|newest| !is_after(newest.last_of_its_count()))
-        && !named.iter().any(|it| it.key(program) == key || may_be_rewrite(it))
+    let is_later = |newest: &Layer| key > newest.last_of_its_count().key(program).as_str();
+    named.last().is_some_and(|newest| !is_later(newest))
+        && !is_or_may_replace(key, program, named)
         && !program.is_console_key(key)
+}
+
+/// Whether the object at `key` is one of the `named` layers, or may be a rewrite of one.
+pub fn is_or_may_replace(key: &str, program: ProgramId, named: &BTreeSet<Layer>) -> bool {
+    let is_after = |layer: Layer| key > layer.key(program).as_str();
+    named.iter().any(|it| {
+        it.key(program) == key
+            || is_after(it.last_of_its_count()) && !is_after(Layer { tag: Tag(u64::MAX), ..*it })
+    })
 }
 
 impl Checkpoint {

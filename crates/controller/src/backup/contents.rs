@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Access, Outcome};
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
@@ -96,7 +97,7 @@ pub enum Wanted {
     Layer(String, u64),
     /// A program that has ended may have left none.
     Console(String),
-    /// A layer or a segment that only `[history]` keeps.
+    /// A layer or a segment that no restore needs.
     Archived(String, u64),
 }
 
@@ -117,25 +118,24 @@ impl SavedProgram {
     /// What lies under its own prefix.
     pub fn own_objects(&self) -> BTreeSet<Wanted> {
         let Self { spec: Spec { id, uid, .. }, record, .. } = self;
-        let layers = record.history.layers().map(|it| Wanted::Layer(it.key(*id), it.bytes));
         let consoles =
             record.outcome.iter().flat_map(|_| [id.console_key(uid), id.level_1_console_key()]);
-        let pinned = record.archive.checkpoints().flat_map(|it| &it.layers);
-        let pinned = pinned.filter(|layer| record.history.layers().all(|it| it != *layer));
-        let segments = record.archive.segments().map(|it| (it.key(*id), it.bytes));
-        let archived = pinned.map(|it| (it.key(*id), it.bytes)).chain(segments);
-        let archived = archived.map(|(key, bytes)| Wanted::Archived(key, bytes));
-        layers.chain(consoles.map(Wanted::Console)).chain(archived).collect()
+        self.named_objects(true).chain(consoles.map(Wanted::Console)).collect()
     }
 
-    /// What other programs may need too: its module, and a fork's parent's layers.
+    fn named_objects(&self, are_own: bool) -> impl Iterator<Item = Wanted> {
+        let (id, needed) = (self.spec.id, self.record.needed_objects(self.spec.id));
+        let all = self.record.objects(id).into_iter();
+        all.filter(move |it| (it.subject() == Subject::Program(id)) == are_own).map(move |it| {
+            let wanted = if needed.contains(&it) { Wanted::Layer } else { Wanted::Archived };
+            wanted(it.key(), it.bytes().unwrap_or(0))
+        })
+    }
+
+    /// What other programs may need too: its module, and the objects of a fork's parent.
     pub fn shared_objects(&self) -> impl Iterator<Item = Wanted> {
         let may_run = !matches!(self.record.outcome, Some(Outcome::Exited(_) | Outcome::Stopped));
-        let inherited = self.record.history.parents().flat_map(|parent| {
-            let layers = parent.checkpoint.layers.iter().map(|it| (it.key(parent.id), it.bytes));
-            let segments = parent.segments.iter().map(|it| (it.key(parent.id), it.bytes));
-            layers.chain(segments).map(|(key, bytes)| Wanted::Layer(key, bytes))
-        });
+        let inherited = self.named_objects(false);
         let needs_module = may_run || self.record.stopping;
         let own = needs_module.then(|| self.spec.module.clone());
         let modules = self.record.archive.modules().into_iter().chain(own);

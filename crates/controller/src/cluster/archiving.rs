@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Order, millis};
+use driftwood_protocol::fork::Parent;
 use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
 use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::rewind::Turns;
@@ -20,8 +20,8 @@ use super::Cluster;
 use super::fleet::Program;
 use super::names::Names;
 use super::policies::recovery;
-use crate::records::{Archive, Key, to_json};
-use crate::view::{Problem, ProblemKind};
+use crate::records::{Archive, Key, Rollout, inherited, to_json};
+use crate::view::{Problem, ProblemKind, Refusal, RefusalKind};
 
 const REVIEWS_PER_TICK: usize = 256;
 /// For how long spans may keep a part of a log, while no copy succeeds.
@@ -47,6 +47,10 @@ pub struct Archiving {
     key: KeyId,
     /// A new leader and a new key have every program reviewed, in turn. This one is next.
     sweep: Option<ProgramId>,
+    /// The forks that keep a history of which the journal has lost a part. They keep the rest where it is.
+    hopeless: BTreeSet<ProgramId>,
+    /// Until when each loss in the store is a problem, by the cluster's clock.
+    losses: BTreeMap<ProgramId, u64>,
 }
 
 /// For a program that has a segment to be written.
@@ -61,6 +65,15 @@ struct Work {
 }
 
 impl Archiving {
+    pub fn with_losses(&self, now_ms: u64) -> impl Iterator<Item = &ProgramId> {
+        self.losses.iter().filter(move |it| now_ms < *it.1).map(|it| it.0)
+    }
+
+    fn note_losses(&mut self, id: ProgramId, until_ms: Option<u64>) {
+        self.losses.remove(&id);
+        self.losses.extend(until_ms.map(|it| (id, it)));
+    }
+
     fn review_at(&mut self, id: ProgramId, at: Option<Duration>) {
         self.due_at.remove(&id).inspect(|before| _ = self.due.remove(&(*before, id)));
         self.due_at.extend(at.map(|at| (id, at)));
@@ -74,8 +87,10 @@ impl Cluster {
     pub(super) fn add_archive(&mut self, program: &Program) {
         let (id, archive) = (program.id(), &program.record.archive);
         archive.modules().iter().for_each(|it| self.apps.keep_module(it));
-        if archive.points().next().is_some() {
-            let is_urgent = archive.uncopied_since_ms().is_some();
+        self.archiving.note_losses(id, archive.problem_until_ms());
+        if program.record.keeps_past() {
+            let mut inherited = program.record.kept_parents().flat_map(Parent::all_spans);
+            let is_urgent = archive.uncopied_since_ms().is_some() || inherited.next().is_some();
             self.archiving.review_at(id, Some(if is_urgent { self.now } else { Duration::MAX }));
             self.archiving.sweep = self.archiving.sweep.min(Some(id)).or(Some(id));
         }
@@ -85,6 +100,7 @@ impl Cluster {
     pub(super) fn unload_archive(&mut self, program: &Program) {
         program.record.archive.modules().iter().for_each(|it| self.apps.stop_keeping(it));
         self.archiving.review_at(program.id(), None);
+        self.archiving.note_losses(program.id(), None);
     }
 
     /// A checkpoint has `displaced` the latest lineage. No later record lies before `from`, and none of the
@@ -103,7 +119,11 @@ impl Cluster {
             (open.from, open.to) = (open.from.max(watermark.min(from)), Some(from.next()));
             displaced.spans.push(open);
         }
+        let ends_awake = displaced.parent.is_some() && record.history.turn_began_after.is_some();
         self.archive(id, displaced, Some(checkpoint.chunks));
+        if ends_awake {
+            self.change_archive(id, |it, _| it.handle_awake_end());
+        }
     }
 
     /// The program has no owner, and its history and its spec are about to be replaced or dropped. A rewind says
@@ -115,6 +135,27 @@ impl Cluster {
             skipped.into_iter().for_each(|turns| it.handle_rewind(turns))
         });
         self.review_archive_soon(id);
+    }
+
+    /// No way back is given up to make room, and a rollback is never refused.
+    pub(super) fn check_room_for_way_back(
+        &self,
+        program: &Program,
+        is_rollouts: bool,
+    ) -> Result<(), Refusal> {
+        let rollout = self.apps.revisions(&program.spec.app)?.rollout().filter(|_| is_rollouts);
+        if rollout.is_some_and(Rollout::is_rollback)
+            || program.record.archive.has_room_for_hand_over()
+        {
+            return Ok(());
+        }
+        let why = format!(
+            "cannot upgrade `{}`: the ways back from its last upgrades take all the room that they may",
+            program.spec.name
+        );
+        Err(RefusalKind::Conflict
+            .because(why)
+            .help("each is kept for a day; a rollback is still possible"))
     }
 
     /// Follows that, if the program is about to get new code.
@@ -148,34 +189,51 @@ impl Cluster {
                 let is_key_old = copied.segment.as_ref().is_some_and(|it| it.key_id < key);
                 (work.failures, work.failure) = (0, None);
                 work.rests_until = if is_key_old { self.now + PAUSE } else { self.now };
+                if order.inherited_from.is_some() {
+                    self.change_kept_history(id, |it| {
+                        inherited::handle_copied(it, &order, &copied, key)
+                    });
+                }
                 self.change_archive(id, |it, _| it.handle_copied(&order, copied, key, now_ms));
             }
             Err(why) => {
                 work.handle_failure(executor, why.to_string(), self.now);
                 if matches!(why, Unread::Lost(_)) && work.failures >= FAILURES_TO_REPORT {
-                    self.give_up_copying(id);
+                    self.give_up_copying(id, &order);
                 }
             }
         }
         self.review_archive(id);
     }
 
-    pub(super) fn handle_segment_lost(&mut self, id: ProgramId, serial: u64) {
-        self.change_archive(id, |it, _| it.handle_lost_segment(serial));
+    /// The program is being removed.
+    pub(super) fn drop_past(&mut self, id: ProgramId) {
+        self.change_archive(id, |it, _| it.clear());
+        self.remove_left_forks(id);
     }
 
-    /// Every change to an archive goes through here. One that is no change costs no commit.
+    /// The same as the next for the pasts in its history, if that is only kept.
+    pub(super) fn change_kept_history(&mut self, id: ProgramId, change: impl FnMut(&mut Parent)) {
+        if self.fleet.program(id).is_some_and(|it| it.record.is_only_kept()) {
+            self.fleet.change(id, |it| it.record.kept_history_mut().for_each(change));
+            self.unsaved.routinely(Key::Program(id));
+            self.archiving.review_at(id, Some(self.now));
+        }
+    }
+
+    /// Every change to an archive goes through here. Returns whether it was one, and otherwise costs no commit.
     pub(super) fn change_archive(
         &mut self,
         id: ProgramId,
         change: impl FnOnce(&mut Archive, &Program),
-    ) {
-        let Some(program) = self.fleet.program(id) else { return };
+    ) -> bool {
+        let Some(program) = self.fleet.program(id) else { return false };
         let (old, mut new) = (&program.record.archive, program.record.archive.clone());
         change(&mut new, program);
         if new == *old {
-            return;
+            return false;
         }
+        self.archiving.note_losses(id, new.problem_until_ms());
         let (before, after) = (old.modules(), new.modules());
         tracing::debug!(program = %id, archive = ?new);
         self.fleet.change(id, |it| {
@@ -192,6 +250,7 @@ impl Cluster {
                 self.send_modules();
             }
         }
+        true
     }
 
     pub(super) fn archive_problems(&self) -> Vec<Problem> {
@@ -199,9 +258,10 @@ impl Cluster {
         let why = failing.clone().find_map(|(_, work)| work.failure.as_ref());
         let names =
             Names::from_iter(self.fleet.each(failing.map(|it| it.0)).map(|it| &it.spec.name));
-        ProblemKind::History.of(names.list().zip(why).map(|(names, (_, why))| {
+        let failures = ProblemKind::History.of(names.list().zip(why).map(|(names, (_, why))| {
             format!("the history of {names} is not being kept, and may get a gap: {why}")
-        }))
+        }));
+        [failures, self.lost_history_problems()].concat()
     }
 }
 
@@ -225,7 +285,7 @@ impl Cluster {
         }
     }
 
-    fn clock_ms(&self) -> u64 {
+    pub(super) fn clock_ms(&self) -> u64 {
         millis(self.settings.clock(self.now))
     }
 
@@ -250,13 +310,11 @@ impl Cluster {
         });
     }
 
-    fn closed_point(&self, spec: &Spec, lineage: Lineage) -> Point {
+    pub(super) fn closed_point(&self, spec: &Spec, lineage: Lineage) -> Point {
         let Lineage { checkpoint, mut spans, parent, .. } = lineage;
         spans.retain(|it| it.to.is_some() && !it.range().is_empty());
         Point {
-            lineage: Lineage { checkpoint, spans, ..Lineage::default() },
-            // It would keep another program's past.
-            lacks_checkpoint: parent.is_some(),
+            lineage: Lineage { checkpoint, spans, parent, ..Lineage::default() },
             ..self.point_of(spec)
         }
     }
@@ -266,31 +324,46 @@ impl Cluster {
         self.change_archive(id, |it, of| {
             let nothing = History::default();
             let recovery = if of.keeps_history() { &of.record.history } else { &nothing };
-            if !of.has_past() {
-                it.forget_hand_overs(u64::MAX);
+            if !of.record.is_left() {
+                it.forget_inherited();
             }
             it.trim(of.spec.history, recovery, now_ms);
+            it.forget_losses(of.record.segments(id), now_ms);
         });
         let since_ms = self.fleet.program(id).and_then(|it| it.record.archive.uncopied_since_ms());
         let waited = since_ms.map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
+        let overdue_ms = now_ms.saturating_sub(millis(GIVE_UP_AFTER));
         // A new leader tries for itself first.
-        if waited > Some(GIVE_UP_AFTER)
-            && self.archiving.work.get(&id).is_some_and(|it| it.failures > 0)
+        if self.archiving.work.get(&id).is_some_and(|it| it.failures > 0)
+            && self.change_archive(id, |it, _| it.give_up_older_than(overdue_ms))
         {
-            self.give_up_copying(id);
+            self.tell_of_gap(id);
         }
-        let program = self.fleet.program(id);
-        let expires_ms = program.and_then(|it| it.record.archive.expires_ms(it.spec.history));
+        let program = self.fleet.program(id).filter(|it| it.record.keeps_past());
+        let expires_ms =
+            program.map(|it| it.record.archive.expires_ms(it.spec.history).unwrap_or(u64::MAX));
         let mut wait = expires_ms.map(|it| Duration::from_millis(it.saturating_sub(now_ms)));
         wait = wait.min(Some(if has_damage { PAUSE } else { Duration::MAX }));
-        match program.and_then(|it| it.record.archive.next_copy(self.archiving.key)) {
+        match program.and_then(|it| self.next_copy(it)) {
             Some(order) => {
                 self.advance_copy(Copying { program: id, ..order }, waited);
                 wait = wait.min(Some(PAUSE));
             }
             None => _ = self.archiving.work.remove(&id),
         }
+        if wait.is_none() {
+            self.archiving.hopeless.remove(&id);
+        }
         self.archiving.review_at(id, wait.map(|it| self.now.saturating_add(it)));
+    }
+
+    fn next_copy(&self, Program { spec, record, .. }: &Program) -> Option<Copying> {
+        let Archiving { key, hopeless, .. } = &self.archiving;
+        record.archive.next_copy(*key).or_else(|| {
+            let mut parents = record.kept_parents().filter(|_| !hopeless.contains(&spec.id));
+            let order = parents.find_map(|it| inherited::next_copy(it, *key))?;
+            Some(Copying { serial: record.archive.next_serial(), ..order })
+        })
     }
 
     fn advance_copy(&mut self, mut order: Copying, waited: Option<Duration>) {
@@ -303,7 +376,7 @@ impl Cluster {
         let has_lost_log = order.spans.iter().any(|it| !is_up(it.log));
         if work.under_way.is_some()
             || self.now < work.rests_until
-            || has_lost_log && waited < Some(LOST_LOG_WAITS)
+            || has_lost_log && waited.is_some_and(|it| it < LOST_LOG_WAITS)
         {
             return;
         }
@@ -314,7 +387,9 @@ impl Cluster {
         let reader = || self.place(&recovery::reader(program, avoid)).ok().or(avoid);
         let executor = writer.filter(|it| self.is_responsive(*it)).or_else(reader);
         let Some(executor) = executor.filter(|it| self.is_responsive(*it)) else { return };
-        order.spec = self.specs_of(program).into_iter().find(|it| it.uid == order.uid);
+        let mut specs =
+            self.specs_of(program).into_iter().filter(|_| order.inherited_from.is_none());
+        order.spec = specs.find(|it| it.uid == order.uid);
         order.ticket = self.leader.rng.random();
         let work = self.archiving.work.entry(order.program).or_default();
         work.under_way = Some((executor, self.now, order.clone()));
@@ -328,27 +403,20 @@ impl Cluster {
         }
     }
 
-    fn give_up_copying(&mut self, id: ProgramId) {
+    /// The journal has lost what the `order` wanted.
+    fn give_up_copying(&mut self, id: ProgramId, order: &Copying) {
+        if self.change_archive(id, |it, _| it.give_up(order)) {
+            self.tell_of_gap(id);
+        } else {
+            self.archiving.hopeless.insert(id);
+        }
+    }
+
+    fn tell_of_gap(&mut self, id: ProgramId) {
         let Some(work) = self.archiving.work.get_mut(&id) else { return };
         let why = work.failure.take().map(|it| it.1).unwrap_or_default();
         work.failures = 0;
-        self.change_archive(id, |it, _| it.give_up_copying());
         self.record_event_of(id, format!("has a gap in its history: {why}"));
-    }
-
-    /// No holder has a layer that only points name, so nobody could mend it. Returns whether the program has
-    /// any damage, since a layer may come to be such a one.
-    fn forget_lost_points(&mut self, id: ProgramId) -> bool {
-        let damage = Vec::from_iter(self.audit.damage(&Subject::Program(id)).cloned());
-        for object in &damage {
-            if let Object::Layer(_, layer) = *object
-                && self.audit_facts().is_only_pinned(id, layer)
-            {
-                self.change_archive(id, |it, _| it.handle_lost(layer));
-                self.record_event_of(id, "has lost a checkpoint of its history".into());
-            }
-        }
-        !damage.is_empty()
     }
 }
 

@@ -102,7 +102,7 @@ impl Cluster {
     }
 
     pub(super) fn remove_app(&mut self, name: String) -> Result<Goal, Refusal> {
-        if let count @ 1.. = self.fleet.states_of(&name).values().sum::<usize>() {
+        if let count @ 1.. = self.fleet.count_of(&name) {
             let help = format!("run `driftwood stop --app {name}` and `driftwood rm --app {name}`");
             return Err(Conflict
                 .because(format!("`{name}` still has programs: {count}"))

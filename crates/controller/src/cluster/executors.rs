@@ -183,7 +183,6 @@ impl Cluster {
             Report::Copied(request, reply) => self.handle_copied(request, reply),
             Report::RecordsCopied(id, ticket, it) => self.handle_records_copied(id, ticket, it),
             Report::Tried(request, findings) => self.handle_tried(request, findings),
-            Report::SegmentLost(id, serial) => self.handle_segment_lost(id, serial),
             Report::PastRead(request, polled) => self.handle_past_read(boot, request, polled),
             Report::TurnUse(used) => self.handle_turn_use(boot, used),
             Report::Leaving => self.handle_leaving(boot),

@@ -137,12 +137,17 @@ impl Cluster {
         self.fork_children(parent, child, replaces_parent);
     }
 
-    /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.
+    /// Called whenever a program's record has been saved or deleted.
     pub(super) fn release_parent(&mut self, id: ProgramId) {
-        let records = self.fleet.program(id).into_iter().flat_map(Program::records);
-        let still_named =
-            Vec::from_iter(records.flat_map(|it| it.history.parents()).map(|it| it.id));
-        for parent in self.forks.remove(id, &still_named) {
+        let record = self.fleet.program(id).map(|it| &it.record);
+        let pinned = record.filter(|it| it.is_in_store_alone()).and_then(|it| it.history.parent());
+        let pinned = pinned.map(|it| it.id);
+        if record.is_some_and(|it| it.archive.has_inherited() && !it.is_left()) {
+            self.review_archive_soon(id);
+        }
+        pinned.into_iter().for_each(|parent| self.tell_holders(parent));
+        let records = Vec::from_iter(self.fleet.program(id).into_iter().flat_map(Program::records));
+        for parent in self.forks.retain(id, &records) {
             self.housekeeping.collect_soon(parent, self.now);
             self.audit.reconsider(Subject::Program(parent), self.now);
             self.tell_holders(parent);

@@ -267,7 +267,10 @@ impl Cluster {
             Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
             &Goal::Copied(asked) => return Err(self.why_not_copied(asked)),
             &Goal::Ended(id) => self.check_ended(id)?,
-            Goal::Gone(id) => require(!self.fleet.contains(*id), || "it is being removed")?,
+            Goal::Gone(id) => {
+                let is_gone = !self.fleet.contains(*id) && self.forks.left_by(*id).next().is_none();
+                require(is_gone, || "it is being removed")?
+            }
             Goal::Drained(name) => self.check_drained(name)?,
             Goal::Undrained(name) => self.check_undrained(name)?,
             &Goal::Rotated(key) => self.keys.check_rotated(key, &self.fleet)?,

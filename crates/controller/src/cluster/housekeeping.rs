@@ -302,6 +302,13 @@ impl Housekeeping {
             let list = keep::list(id, facts.fleet, facts.forks);
             match facts.fleet.program(id) {
                 None if list.is_empty() => return Some(Job::Purge(id)),
+                None => {
+                    let layers = list.iter().flat_map(|it| &it.layers).copied().collect();
+                    return Some(Job::Collect(
+                        id,
+                        Layers::AllBut { layers, segments: list.segments() },
+                    ));
+                }
                 Some(it) if it.has_ended() && list.is_empty() => {
                     return Some(Job::Collect(id, Layers::All));
                 }
@@ -310,7 +317,7 @@ impl Housekeeping {
                         true => list.layers_to_spare_after(saved.epoch),
                         false => list.layers_to_spare(),
                     };
-                    let segments = list.segments().clone();
+                    let segments = list.segments();
                     let which = match saved.archive.next_serial() {
                         0 => Layers::Superseded(layers),
                         below => Layers::AndSegments { layers, segments, below },

@@ -82,6 +82,11 @@ pub enum Layers {
         segments: BTreeSet<String>,
         below: u64,
     },
+    /// Every object of a program that was removed, but for these that its forks name.
+    AllBut {
+        layers: BTreeSet<Layer>,
+        segments: BTreeSet<String>,
+    },
 }
 
 /// The result of a job that succeeded.

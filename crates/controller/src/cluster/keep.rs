@@ -1,5 +1,6 @@
 //! Makes each program's [list of what to keep](driftwood_protocol::keep), and tells its owner.
 
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::keep::{KeepList, Reason};
 use driftwood_protocol::{Boot, ProgramId};
@@ -15,25 +16,30 @@ pub fn list(id: ProgramId, fleet: &Fleet, forks: &Forks) -> KeepList {
     let program = fleet.program(id).filter(|it| it.keeps_history() || !it.has_ended());
     let mut list = program.map(own_list).unwrap_or_default();
     for fork in fleet.each(forks.of(id)) {
-        let inherited = fork.records().flat_map(|it| it.history.checkpoints_of(fork.id(), id));
-        inherited.for_each(|it| list.add(Reason::Forked, &it.layers));
+        let parents = fork.records().flat_map(ProgramRecord::needed_parents);
+        parents
+            .filter(|it| it.id == id)
+            .for_each(|it| list.add(Reason::Forked, &it.checkpoint.layers));
     }
-    for program in fleet.program(id).into_iter().chain(fleet.each(forks.of(id))) {
-        let parents =
-            program.records().flat_map(|it| it.history.parents()).filter(|it| it.id == id);
-        parents.flat_map(|it| &it.segments).for_each(|it| list.add_segment(it.key(id)));
-    }
-    fleet.program(id).inspect(|it| pin_archives(&mut list, it));
+    let others = fleet.each(forks.of(id)).filter(|it| it.id() != id);
+    // Only its own saved record can say that a running program has passed a checkpoint.
+    let is_running = program.is_some_and(|it| it.records().any(|it| it.owner().is_some()));
+    fleet.program(id).inspect(|it| pin(&mut list, id, it, true));
+    others.for_each(|it| pin(&mut list, id, it, !is_running));
     list
 }
 
-fn pin_archives(list: &mut KeepList, program: &Program) {
-    let saved = program.saved.as_ref().map(|it| &it.archive);
-    let later = program.records().map(|it| &it.archive).filter(|it| Some(*it) != saved);
-    for archive in saved.into_iter().chain(later) {
-        let is_saved = Some(archive) == saved;
-        archive.checkpoints().for_each(|it| list.pin(&it.layers, is_saved));
-        archive.segments().for_each(|it| list.add_segment(it.key(program.id())));
+/// Adds what the records of `program` name of `id` that only the store keeps.
+fn pin(list: &mut KeepList, id: ProgramId, program: &Program, may_condemn: bool) {
+    let (own, saved) = (program.id(), program.saved.as_ref());
+    let later = program.saving.iter().chain([&program.record]).filter(|it| Some(*it) != saved);
+    for (record, is_saved) in
+        saved.map(|it| (it, true)).into_iter().chain(later.map(|it| (it, false)))
+    {
+        let pinned = record.pinned(own).filter(|it| it.0 == id);
+        pinned.for_each(|(_, it)| list.pin(&it.layers, is_saved && may_condemn));
+        let segments = record.segments(own).filter(|it| it.subject() == Subject::Program(id));
+        segments.for_each(|it| list.add_segment(it));
     }
 }
 

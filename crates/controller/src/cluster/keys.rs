@@ -59,7 +59,8 @@ impl CensusList {
         for _ in 0..SUBJECTS_PER_TICK {
             self.last = facts.subject_after(self.last.as_ref());
             let Some(subject) = &self.last else { return ControlFlow::Break(self.objects) };
-            self.objects.extend(facts.named(subject));
+            self.objects
+                .extend(facts.named(subject).into_iter().filter(|it| !facts.is_given_up(it)));
         }
         ControlFlow::Continue(self)
     }

@@ -53,6 +53,7 @@ mod keys;
 mod last_output;
 mod left_behind;
 mod long_sleep;
+mod lost_history;
 mod masks;
 mod membership;
 mod names;
@@ -501,6 +502,7 @@ impl Cluster {
         self.tick_lookups();
         if self.settings.restoring().is_none() {
             self.remove_dismissed();
+            self.check_left_forks();
             self.tick_door();
         }
         self.forget_ephemeral_executors();

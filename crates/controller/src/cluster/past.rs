@@ -43,10 +43,7 @@ impl Cluster {
                 it.uid == point.uid
                     && (it.start()..end.unwrap_or(u64::MAX)).contains(&point.start())
             };
-            // A fork of a fork names only spans.
-            let mut kept =
-                archive.points().map(|it| it.0).filter(|_| point.lineage.parent.is_none());
-            points.push(match kept.find(has_its_records) {
+            points.push(match archive.points().map(|it| it.0).find(has_its_records) {
                 Some(kept) => shortcut(kept, point.lineage),
                 None => point,
             });
@@ -62,7 +59,7 @@ impl Cluster {
                 self.fleet.owner_of(program).map(|it| it.vitals.durable).unwrap_or_default(),
             );
         }
-        past
+        self.with_inherited(program, past)
     }
 
     fn recovery_points(&self, program: &Program, history: History) -> Vec<Point> {
@@ -82,17 +79,31 @@ impl Cluster {
         refuge.into_iter().chain(fallback).chain([point(&program.spec, latest, None)]).collect()
     }
 
-    /// A fork that keeps what a rewind has left behind may never have run, and then has only its parent's turns.
-    fn inherited_past(&self, Program { spec, record, .. }: &Program) -> Option<Past> {
-        let latest = &record.history.latest;
-        let last =
-            record.belongs_to().and(latest.parent.as_ref()).filter(|_| latest.spans.is_empty())?;
-        let own = Arc::new(last.spec(spec));
-        let same = record.history.parents().filter(|it| it.spec(spec).uid == own.uid);
-        let mut points =
-            Vec::from_iter(same.map(|it| Point { lineage: it.lineage(), ..self.point_of(&own) }));
-        points.reverse();
-        Some(Past { program: own.id, points, specs: vec![own], ..Past::default() })
+    /// A fork that keeps what a rewind has left behind has its program's turns up to that rewind, and then its `own`.
+    fn with_inherited(&self, Program { spec, record, .. }: &Program, own: Past) -> Past {
+        let mut parents = record.parents().filter(|_| record.is_left());
+        let Some(then) = parents.next().map(|it| Arc::new(it.spec(spec))) else { return own };
+        let program = self.fleet.program(then.id).filter(|it| !it.record.is_left());
+        let mut past = program.map(|it| self.past_of(it)).unwrap_or_default();
+        past.points
+            .truncate(past.points.iter().rposition(|it| it.uid == then.uid).map_or(0, |it| it + 1));
+        let earlier = past.points.iter().take_while(|it| it.uid != then.uid).count();
+        let segments = past.points[earlier..].iter().flat_map(|it| &it.lineage.segments);
+        let first_turn = segments.filter(|it| !it.turns.is_empty()).map(|it| it.turns.start).min();
+        past.rewinds.retain(|it| Some(it.last.0) < first_turn);
+
+        for parent in record.parents().filter(|it| it.spec(spec).uid == then.uid) {
+            let point = Point { lineage: parent.lineage(), ..self.point_of(&then) };
+            let end = point.lineage.spans.is_empty().then(|| point.stored_until());
+            past.points.push(Point { end, ..point });
+        }
+        past.points[earlier..].sort_by_key(Point::start);
+        // Its first lineage says nothing more until it has run.
+        let has_records =
+            |it: &Point| !it.lineage.spans.is_empty() || !it.lineage.segments.is_empty();
+        past.points.extend(own.points.into_iter().filter(|it| has_records(it) || it.start() > 0));
+        past.specs.splice(..0, [then.clone()].into_iter().chain(own.specs));
+        Past { program: then.id, is_end_unknown: own.is_end_unknown, ..past }
     }
 
     /// One with no records yet.
@@ -141,8 +152,7 @@ impl Cluster {
                 Unavailable.because(format!("no executor can read the past of `{name}`: {why}"))
             })?,
         };
-        let past =
-            self.inherited_past(program).unwrap_or_else(|| self.past_for(program, Some(reader)));
+        let past = self.past_for(program, Some(reader));
         self.order(reader, Order::ReadPast(request.0, poll, past.into()));
         Ok(Goal::Located)
     }

@@ -187,7 +187,7 @@ impl Cluster {
     }
 
     fn program_problems(&self) -> Vec<Problem> {
-        let unwell = self.fleet.states_that_matter().into_iter().filter_map(|(state, count)| {
+        let unwell = self.fleet.states().into_iter().filter_map(|(state, count)| {
             let (kind, advice) = advice(state)?;
             let names = self.fleet.some_in_state(state, count);
             Some(kind.of(names.programs_are(&format!("{state}: {advice}"))))

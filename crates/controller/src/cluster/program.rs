@@ -50,9 +50,7 @@ impl Cluster {
         if program.keeps_history() {
             self.apps.remove_user(&program.spec.module);
         }
-        if program.record.history.parent().is_some() {
-            self.forks.remove(id, &[]);
-        }
+        self.forks.retain(id, &[]);
         self.unload_archive(&program);
         self.families.forget_record(id);
         self.consoles.forget(id);

@@ -27,10 +27,13 @@ impl Cluster {
                 Decision::List(objects) => self.outputs.push_back(Output::FindMissing(objects)),
                 Decision::SaveDamage(subject) => {
                     if let Subject::Program(id) = subject {
-                        self.review_archive_soon(id);
+                        let all =
+                            Vec::from_iter(self.audit_facts().dependants(id).map(Program::id));
+                        all.into_iter().for_each(|it| self.review_archive_soon(it));
                     }
                     self.unsaved.routinely(Key::Damage(subject));
                 }
+                Decision::LoseSegment(segment) => self.handle_segment_lost(&segment),
                 Decision::Announce(text) => self.record_event("the checkpoint store".into(), text),
                 Decision::Rebase(id, layer) => {
                     if let Some(owner) = self.fleet.program(id).and_then(|it| it.record.owner()) {
@@ -68,6 +71,10 @@ impl Cluster {
             Wait::Restore(id) if self.fleet.program(id).is_some_and(Program::awaits_repair) => {
                 self.reassign(id, None);
             }
+            Wait::Pin(id) => {
+                self.fleet.change(id, |it| it.record.is_proved = true);
+                self.unsaved.routinely(Key::Program(id));
+            }
             _ => {}
         }
     }
@@ -75,6 +82,7 @@ impl Cluster {
     pub(super) fn handle_checked(&mut self, executor: Boot, findings: &Findings) {
         if let Subject::Program(id) = findings.subject {
             findings.rewritten.iter().for_each(|(old, base)| self.adopt_rewrite(id, old, *base));
+            self.handle_segments_read(id, &findings.conditions);
         }
         self.run_audit(|audit, facts| audit.handle_findings(executor, findings, facts));
         self.handle_findings_for_release(findings);
@@ -113,8 +121,8 @@ impl Cluster {
             {
                 self.unsaved.routinely(Key::Program(id));
             }
+            self.change_archive(id, |it, _| it.rewrite(id, of, old, base));
         }
-        self.change_archive(of, |it, _| it.rewrite(old, base));
         self.tell_unfed_standbys(of);
         self.housekeeping.collect_soon(of, self.now);
     }

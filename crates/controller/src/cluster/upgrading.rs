@@ -90,6 +90,7 @@ impl Cluster {
             }
             Way::HandOver(owner) => {
                 self.check_metadata()?;
+                self.check_room_for_way_back(program, wanted.is_rollouts)?;
                 self.handing_over.insert(id);
                 // Effect keys are made from it, and the new code counts its own from one.
                 spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));

@@ -192,6 +192,8 @@ impl Cluster {
             held: saved.awaits_release(),
             held_in_original: saved.was_held,
             paused: saved.hold == Hold::Paused,
+            left_behind: saved.is_left(),
+            left_by: saved.left_by.filter(|_| saved.is_left()),
             executor: saved.owner().map(|boot| self.name_of(boot)),
             epoch: saved.epoch,
             urls: BTreeMap::new(),

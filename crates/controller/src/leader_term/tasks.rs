@@ -14,7 +14,9 @@ use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
 use driftwood_protocol::past::Segment;
 use driftwood_protocol::timeouts::STORE_TRIAL_TIMEOUT;
-use driftwood_protocol::{Boot, ClusterId, ModuleHash, Position, ProgramId, Term, is_superseded};
+use driftwood_protocol::{
+    Boot, ClusterId, ModuleHash, Position, ProgramId, Term, is_or_may_replace, is_superseded,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Finding, Job, Layers};
@@ -165,6 +167,10 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
             };
             delete(store, &id.prefix(), goes).await?;
         }
+        Job::Collect(id, Layers::AllBut { layers, segments }) => {
+            let goes = |key: &str| !segments.contains(key) && !is_or_may_replace(key, *id, layers);
+            delete(store, &id.prefix(), goes).await?;
+        }
         Job::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
         Job::DeleteModule(module) => delete(store, &module.prefix(), |_| true).await?,
     }
@@ -237,6 +243,11 @@ mod tests {
         );
         let left = left_by(Job::Collect(id, Layers::All)).await;
         assert_eq!(left, [id.console_key("u"), base.key(other)]);
+        for layer in [base, pending] {
+            stores.store.put(&layer.key(id), "x".into()).await.unwrap();
+        }
+        let for_a_fork = Layers::AllBut { layers: [base].into(), segments: [].into() };
+        assert_eq!(left_by(Job::Collect(id, for_a_fork)).await, [base.key(id), base.key(other)]);
         assert_eq!(left_by(Job::Purge(id)).await, [base.key(other)]);
     }
 }

@@ -33,6 +33,7 @@ mod failover;
 mod family;
 mod hold;
 mod long_sleep;
+mod named;
 mod receipt;
 mod reservation;
 mod revisions;
@@ -53,7 +54,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::App;
-pub use self::archive::Archive;
+pub use self::archive::{Archive, inherited};
 pub use self::boot::{BootRecord, Seal};
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
@@ -381,6 +382,9 @@ pub struct ProgramRecord {
     /// The program whose rewind has made it. Level 4 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_by: Option<ProgramId>,
+    /// Since that rewind, the store's copy of the checkpoints that it begins with has been read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_proved: bool,
     #[serde(default, skip_serializing_if = "Overrides::is_default")]
     pub overrides: Overrides,
     /// Only level 4 wrote it: the id of the [`Rollout`] that leaves it alone.

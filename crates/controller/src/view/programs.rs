@@ -41,6 +41,12 @@ pub struct ProgramView {
     /// Whether its clock stands still and its connections are silent, until it has new code.
     #[serde(default)]
     pub paused: bool,
+    /// Whether it only keeps the turns that a rewind has left behind. Commands for many programs pass it over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub left_behind: bool,
+    /// If so, the program that it will be removed with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_by: Option<ProgramId>,
     /// Who owns it, unless it has ended or has nowhere to go.
     pub executor: Option<String>,
     /// Rises with every move and failover.

@@ -1,7 +1,7 @@
-//! What a rewind knows of the calls and the alarms that came after its moment.
+//! What a rewind knows of the calls and the alarms that came after its moment, and what it keeps of those turns.
 
 use anyhow::Result;
-use driftwood_lab::Cluster;
+use driftwood_lab::{Cluster, wait};
 use driftwood_protocol::rewind::FIRINGS_MAX;
 
 use crate::alarms::{ALARMS, await_rings, now_ms, put};
@@ -83,5 +83,28 @@ fn a_rewind_tells_of_the_calls_from_before_an_earlier_one() -> Result<()> {
         let listed = rewound["effects"].as_array().map_or(0, Vec::len);
         assert_eq!((listed, rewound["unlisted_effects"].as_u64().unwrap()), expected);
     }
+    Ok(())
+}
+
+#[test]
+fn the_discarded_turns_can_be_read_are_run_by_no_bulk_command_and_go_with_their_program()
+-> Result<()> {
+    let cluster = cluster("")?;
+    cluster.start("probe", "a", &[])?;
+    let mut user = visit(&cluster, "a")?;
+    user.ask("count")?;
+    user.ask("print discarded")?;
+    let turn = last_turn(&cluster, "a")?.to_string();
+    cluster.cli(&["rewind", "a", "--before", &turn, "--paused"])?;
+    assert_eq!(cluster.cli(&["release", "--all"])?.trim(), "released 1 program");
+
+    wait::until("a checkpoint of its own", || {
+        let history = &json_of(&cluster, &["inspect", "a-left-2"])?["history"];
+        Ok(history["latest"]["parent"].is_null())
+    })?;
+    let read = json_of(&cluster, &["trace", "a-left-2", "--turn", &turn])?;
+    assert_eq!(read[0]["input"], "print discarded");
+    cluster.remove("a")?;
+    assert_eq!(json_of(&cluster, &["ps"])?, serde_json::json!([]));
     Ok(())
 }

@@ -51,6 +51,12 @@ fn a_failed_program_is_rewound_at_its_own_url_and_uses_no_key_again() -> Result<
 
     let kept = rewound["fork"].as_str().unwrap();
     assert!(cluster.cli(&["logs", kept])?.contains("panic: poisoned"));
+    wait::until("its past to leave the journal", || {
+        let history = &json_of(&cluster, &["inspect", kept])?["history"];
+        Ok(history["latest"]["parent"]["spans"] == json!([]))
+    })?;
+    let replayed = cluster.cli(&["replay", kept]).unwrap_or_else(|why| why.to_string());
+    assert!(replayed.contains("panic: poisoned"), "{replayed}");
     wait::until("a green status", || Ok(json_of(&cluster, &["status"])?["problems"] == json!([])))
 }
 
@@ -95,14 +101,14 @@ fn a_hung_program_is_rewound_with_every_finished_turn_and_its_waiting_user_gets_
     assert_eq!(user.close_code()?, 1011);
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "3");
 
-    // The fork that keeps its past can be read, and can itself go back.
-    cluster.remove("a")?;
+    // The fork that keeps its past can be read, and can itself go back. It then outlives its program.
     let hung = json_of(&cluster, &["trace", "a-left-2"])?.as_array().unwrap().last().cloned();
     let hung = hung.unwrap()["turn"].to_string();
     let turn = json_of(&cluster, &["trace", "a-left-2", "--turn", &hung])?;
     assert_eq!(turn[0]["input"], "spin 3600000");
     cluster.cli(&["fork", "a-left-2", "--name", "b"])?;
     cluster.cli(&["rewind", "a-left-2"])?;
+    cluster.remove("a")?;
     for name in ["b", "a-left-2"] {
         assert_eq!(visit(&cluster, name)?.ask("count")?, "3");
     }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_protocol::envelope::{self, Unreadable};
+use driftwood_protocol::past::Segment;
 use driftwood_protocol::{FormatLevel, Spec};
 
 use super::block::{Block, Notes};
@@ -47,6 +48,21 @@ impl Contents {
         let spec = serde_json::from_slice(&zstd::decode_all(spec).map_err(damaged)?);
         Ok(Self { notes: decode_index(index)?, spec: spec.map_err(damaged)?, blocks })
     }
+}
+
+/// The chunks in a segment's `object`, each with its sequence number.
+pub fn chunks_in_segment(object: &[u8], of: &Segment) -> Result<Vec<(u64, Bytes)>, Unreadable> {
+    let Contents { blocks, .. } =
+        Contents::decode(object, of.index_bytes.try_into().map_err(damaged)?)?;
+    let chunks = blocks.iter().map(Block::unpack).collect::<Option<Vec<_>>>();
+    Ok(chunks.ok_or(Unreadable::Damaged)?.concat())
+}
+
+/// Whether both checksums hold. One that only a newer build can read must be left as it is.
+pub fn is_whole(object: &[u8], index_bytes: u64) -> bool {
+    let parts = usize::try_from(index_bytes).ok().and_then(|it| object.split_at_checked(it));
+    let is_damaged = |part| matches!(envelope::open(part), Err(Unreadable::Damaged));
+    parts.is_some_and(|(index, body)| !is_damaged(index) && !is_damaged(body))
 }
 
 pub fn decode_index(index: &[u8]) -> Result<Notes, Unreadable> {

@@ -31,6 +31,8 @@ pub enum Wait {
     DropFallback(Epoch, Option<Moment>),
     /// This program or fork, which could not be restored, tries again.
     Restore(ProgramId),
+    /// The layers of this fork, which a rewind has left, are left to the store.
+    Pin(ProgramId),
 }
 
 impl Wait {
@@ -116,6 +118,7 @@ impl Case {
                 facts.program(subject).map(Wait::to_drop_fallback) == Some(*wait)
             }
             Wait::Restore(id) => facts.fleet.program(id).is_some_and(Program::awaits_repair),
+            Wait::Pin(id) => facts.fleet.program(id).is_some_and(|it| it.record.is_only_kept()),
         });
         let is_needed = !named.is_empty() && !facts.needed(subject).is_empty();
         let is_over = |wait: &Wait| named.is_empty() || !is_needed && *wait != Wait::Scrub;
@@ -203,8 +206,9 @@ impl Case {
     pub fn check(&self, ticket: Ticket, subject: &Subject, facts: &Facts) -> Check {
         // Kept points may be many times the size of the rest, and must hold nothing up.
         let is_scrub = self.damaged.is_empty() && self.waits.keys().all(|it| *it == Wait::Scrub);
-        let mut objects =
-            Vec::from_iter(if is_scrub { facts.named(subject) } else { facts.needed(subject) });
+        let mut objects = if is_scrub { facts.named(subject) } else { facts.needed(subject) };
+        objects.extend(self.damaged.keys().filter(|it| !facts.is_replaced(it)).cloned());
+        let mut objects = Vec::from_iter(objects);
         let mut checkpoints = Vec::new();
         if let &Subject::Program(id) = subject {
             checkpoints = facts.checkpoints(id);
@@ -309,6 +313,10 @@ impl Case {
                 Wait::DropFallback(..) => {
                     facts.program(&findings.subject).is_some_and(latest).then_some(true)
                 }
+                Wait::Pin(id) => facts.fleet.program(id).and_then(|it| {
+                    let mut lineages = it.record.history.kept();
+                    lineages.all(|one| self.is_sound(it, one, findings)).then_some(true)
+                }),
                 Wait::Restore(id) => facts.fleet.program(id).and_then(|it| {
                     (self.is_sound(it, &it.record.history.latest, findings)
                         || self.may_try_fallback(it, findings, facts.now))
@@ -424,7 +432,7 @@ impl Case {
 }
 
 fn is_good(condition: Condition) -> bool {
-    matches!(condition, Condition::Sound | Condition::Restored)
+    matches!(condition, Condition::Sound | Condition::UnderOldKey | Condition::Restored)
 }
 
 fn is_holder(executor: Boot, subject: &Subject, facts: &Facts) -> bool {

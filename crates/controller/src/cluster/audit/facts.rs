@@ -30,18 +30,19 @@ impl<'a> Facts<'a> {
                 let named = self.apps.modules().get_key_value(module);
                 named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
             }
-            Subject::Program(id) => {
-                let list = keep::list(id, self.fleet, self.forks);
-                list.recorded().flat_map(|it| &it.layers).map(|it| Object::Layer(id, *it)).collect()
-            }
+            Subject::Program(id) => keep::list(id, self.fleet, self.forks).objects(id),
         }
     }
 
     /// The same, without those that only kept points name. Nothing waits for those but the scrub.
     pub(super) fn needed(&self, subject: &Subject) -> BTreeSet<Object> {
         let &Subject::Program(id) = subject else { return self.named(subject) };
-        let list = keep::list(id, self.fleet, self.forks).for_holders();
-        list.recorded().flat_map(|it| &it.layers).map(|it| Object::Layer(id, *it)).collect()
+        keep::list(id, self.fleet, self.forks).for_holders().objects(id)
+    }
+
+    /// Whether it is a segment whose loss has been told of.
+    pub fn is_given_up(&self, object: &Object) -> bool {
+        matches!(object, Object::Segment(id, _) if self.dependants(*id).any(|it| it.record.archive.has_lost(object)))
     }
 
     /// Whether the leader's latest decisions name `layer` for kept points, and nothing else does.
@@ -50,9 +51,11 @@ impl<'a> Facts<'a> {
             && !self.needed(&Subject::Program(id)).contains(&Object::Layer(id, layer))
     }
 
-    /// The checkpoints of the program's kept points, by the leader's latest decisions.
+    /// The checkpoints that kept points make of the program's layers, by the leader's latest decisions.
     pub(super) fn pinned(&self, id: ProgramId) -> impl Iterator<Item = &'a Vec<Layer>> + use<'a> {
-        let all = self.fleet.program(id).into_iter().flat_map(|it| it.record.archive.checkpoints());
+        let own = self.fleet.program(id).into_iter().flat_map(|it| it.record.archive.checkpoints());
+        let parents = self.dependants(id).flat_map(|it| it.record.archive.parents());
+        let all = own.chain(parents.filter(move |it| it.id == id).map(|it| &it.checkpoint));
         all.map(|it| &it.layers).filter(|it| !it.is_empty())
     }
 
@@ -67,9 +70,13 @@ impl<'a> Facts<'a> {
         all
     }
 
-    /// Whether only records name it that are about to be saved over.
+    /// Whether no repair is due, since only kept points name it, or records that are about to be saved over.
     pub(super) fn is_replaced(&self, object: &Object) -> bool {
-        matches!(object, Object::Layer(id, layer) if !self.checkpoints(*id).iter().any(|it| it.contains(layer)))
+        match object {
+            Object::Layer(id, layer) => !self.checkpoints(*id).iter().any(|it| it.contains(layer)),
+            Object::Module(_) => false,
+            Object::Segment(..) => true,
+        }
     }
 
     /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.
@@ -93,6 +100,7 @@ impl<'a> Facts<'a> {
             let mut checkpoints = it.record.history.checkpoints_of(it.id(), id);
             it.record.outcome.is_some()
                 && it.has_past()
+                && !it.record.is_in_store_alone()
                 && checkpoints.any(|it| !it.layers.is_empty())
         };
         self.fleet.is_long_sleeper(id)
@@ -125,9 +133,6 @@ impl<'a> Facts<'a> {
 }
 
 pub fn total_bytes<'a>(objects: impl IntoIterator<Item = &'a Object>) -> u64 {
-    let sizes = objects.into_iter().map(|object| match object {
-        Object::Layer(_, layer) => layer.bytes,
-        Object::Module(_) => MODULE_BYTES,
-    });
+    let sizes = objects.into_iter().map(|it| it.bytes().unwrap_or(MODULE_BYTES));
     sizes.fold(0, u64::saturating_add)
 }

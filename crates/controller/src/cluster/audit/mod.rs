@@ -66,6 +66,8 @@ pub enum Decision {
     Check(Boot, Check),
     List(Vec<Object>),
     SaveDamage(Subject),
+    /// Nobody can write this segment again, so it is no case.
+    LoseSegment(Object),
     /// Something that has happened to the store.
     Announce(String),
     /// No executor can write the program's latest checkpoint again, so its owner must store another without this layer.
@@ -332,10 +334,17 @@ impl Audit {
         }
     }
 
-    /// Returns false if nothing names the object now, which may be why it has gone.
+    /// Returns false if nothing names the object now, which may be why it has gone, or if it cannot be mended.
     fn add_damage(&mut self, object: Object, facts: &Facts) -> bool {
         let (subject, ticket) = (object.subject(), self.ticket);
         let is_named = facts.named(&subject).contains(&object);
+        if let Object::Segment(..) = object {
+            if is_named && !facts.is_given_up(&object) {
+                self.listings.handle_damage();
+                self.decisions.push_back(Decision::LoseSegment(object));
+            }
+            return false;
+        }
         if is_named && self.open(subject.clone(), facts.now).handle_damage(object, ticket) {
             self.note_damage(subject);
         }

@@ -192,17 +192,8 @@ impl Fleet {
         }
     }
 
-    /// How many programs are in each state that any is in.
+    /// How many programs are in each state that any is in. What a rewind has left stopped is no failure, and in none.
     pub fn states(&self) -> BTreeMap<ProgramState, usize> {
-        let mut states = self.states_that_matter();
-        if let count @ 1.. = self.catalog.count(Standing::LeftBehind) {
-            *states.entry(ProgramState::Failed).or_default() += count;
-        }
-        states
-    }
-
-    /// The same, without what rewinds have left behind.
-    pub fn states_that_matter(&self) -> BTreeMap<ProgramState, usize> {
         let known = self.catalog.0.keys().filter_map(|&standing| match standing {
             Standing::Known(state) => Some((state, self.catalog.count(standing))),
             Standing::Unreported | Standing::LeftBehind => None,
@@ -221,11 +212,16 @@ impl Fleet {
             let state = match *standing {
                 Standing::Known(it) => it,
                 Standing::Unreported => ProgramState::Running,
-                Standing::LeftBehind => ProgramState::Failed,
+                Standing::LeftBehind => continue,
             };
             apps.get(app).inspect(|names| *states.entry(state).or_default() += names.len());
         }
         states
+    }
+
+    /// How many programs the app has, with those.
+    pub fn count_of(&self, app: &str) -> usize {
+        self.catalog.0.values().filter_map(|apps| apps.get(app)).map(BTreeSet::len).sum()
     }
 
     pub fn totals(&self) -> impl Iterator<Item = (&String, &Totals)> {

@@ -303,7 +303,9 @@ impl super::Fleet {
             unused.replace(&program.spec, None, program.unused());
             cohorts.replace(None, program.cohort());
             catalog.insert(&program.spec, program.standing());
-            *states.entry(self.state(program)).or_default() += 1;
+            if program.standing() != Standing::LeftBehind {
+                *states.entry(self.state(program)).or_default() += 1;
+            }
         }
         assert_eq!((&self.unused, &self.cohorts), (&unused, &cohorts));
         assert_eq!((&self.catalog, self.states()), (&catalog, states));

@@ -1,17 +1,17 @@
-use driftwood_protocol::audit::Object;
+use driftwood_protocol::audit::{Condition, Object};
 use driftwood_protocol::control::{Order, Report};
 use driftwood_protocol::past::{Copied, Copying, Segment};
 use driftwood_protocol::rewind::{Before, NotFound};
 use driftwood_protocol::trace::{Poll, Question, Reader, Unread};
 use driftwood_protocol::turn::TurnNumber;
-use driftwood_protocol::{Checkpoint, KeyId, Layer, ModuleHash, Tag, is_superseded};
+use driftwood_protocol::{Checkpoint, Layer, ModuleHash, Tag, is_superseded};
 
 use super::world::*;
 use crate::cluster::{Command, Job, Layers};
 use crate::records::App;
 use crate::view::{Fork, RefusalKind, Upgrade};
 
-fn deploy(world: &mut World, module: &str, keep: &str) {
+pub fn deploy(world: &mut World, module: &str, keep: &str) {
     let manifest =
         format!("name = 'chat'\nmodule = 'chat.wasm'\nhistory.keep = '{keep}'").parse().unwrap();
     let (module, edition) = (ModuleHash(module.into()), world.cluster.edition().0);
@@ -19,7 +19,7 @@ fn deploy(world: &mut World, module: &str, keep: &str) {
     world.command(Command::Deploy(App { manifest, module })).unwrap();
 }
 
-fn world(keep: &str) -> World {
+pub fn world(keep: &str) -> World {
     let mut world = World::new(2, 2);
     deploy(&mut world, "old", keep);
     world.start("p").unwrap();
@@ -27,7 +27,7 @@ fn world(keep: &str) -> World {
 }
 
 /// Checkpoint `serial` is one layer, after ten times as many chunks.
-fn checkpoint(world: &mut World, serial: u64) -> Layer {
+pub fn checkpoint(world: &mut World, serial: u64) -> Layer {
     world.pass(secs(1));
     let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
     let layer = Layer { epoch: incarnation.epoch, serial, tag: Tag::NONE, bytes: 1 };
@@ -42,7 +42,7 @@ fn checkpoint(world: &mut World, serial: u64) -> Layer {
 }
 
 /// Answers the orders to copy that have come, and returns them.
-fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
+pub fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
     let mut orders = Vec::new();
     for (name, node) in &mut world.nodes {
         for order in node.received.extract_if(.., |it| matches!(it, Order::CopyRecords(_))) {
@@ -63,7 +63,8 @@ fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
             last_turn_ms: 0,
             bytes: 1,
             index_bytes: 1,
-            key_id: KeyId(1),
+            key_id: world.nodes[name].vitals.keys.writes,
+            under: Some(order.program).filter(|it| *it != order.author()),
         };
         let copied = Copied { segment: Some(segment), ran_ms: 20_000, is_partial: false };
         let outcome = failure.clone().map_or(Ok(copied), Err);
@@ -129,27 +130,27 @@ fn a_point_keeps_its_layer_its_segment_and_its_spec_until_it_is_too_old() {
         panic!("the old code's last records are not copied")
     };
     assert_eq!((order.from, order.end, &*order.spec.as_ref().unwrap().module.0), (40, None, "old"));
-    // The app forgets that revision, and later upgrades take its place as the way back.
-    for number in 0..10 {
-        deploy(&mut world, &format!("later{number}"), "10m");
-        if number < 2 {
-            world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap();
-        }
-    }
+    // The app forgets that revision.
+    (0..10).for_each(|number| deploy(&mut world, &format!("later{number}"), "10m"));
     world.elect();
     let deletion = Job::DeleteModule(ModuleHash("old".into()));
     world.pass(secs(500));
     assert!(!world.jobs.contains(&deletion));
 
     world.pass(secs(200));
-    assert!(world.jobs.contains(&deletion));
+    assert!(!world.jobs.contains(&deletion), "the way back needs it");
     assert!(
-        matches!(last_collection(&world), Layers::AndSegments { segments, .. } if segments.is_empty())
+        matches!(last_collection(&world), Layers::AndSegments { segments, .. } if segments.len() == 1)
     );
+    world
+        .cluster
+        .change_archive(order.program, |it, of| it.trim(None, &of.record.history, u64::MAX));
+    world.pass(secs(700));
+    assert!(world.jobs.contains(&deletion));
 }
 
 #[test]
-fn a_layer_that_only_a_point_names_holds_no_fallback_up_and_is_no_problem_once_it_is_lost() {
+fn a_layer_that_only_a_point_names_holds_no_fallback_up_and_is_a_problem_once_it_is_lost() {
     let mut world = world("10m");
     let pinned = Object::Layer(world.incarnation("p").program, checkpoint(&mut world, 1));
     for serial in 2..=4 {
@@ -169,7 +170,8 @@ fn a_layer_that_only_a_point_names_holds_no_fallback_up_and_is_no_problem_once_i
     world.damaged.insert(pinned.clone());
     world.report(&owner, Report::Damaged(pinned));
     world.pass(secs(10));
-    assert_eq!(world.cluster.status().problems, Vec::<String>::new());
+    assert!(world.has_problem("lost a part of the history of p"));
+    assert_eq!(world.cluster.status().problems.len(), 1);
     assert!(
         world
             .cluster
@@ -216,6 +218,40 @@ fn a_past_is_left_open_for_its_writer_and_has_no_known_end_for_any_other_reader(
         let is_open = past.points.last().unwrap().lineage.open_span().is_some();
         assert_eq!((is_open, past.is_end_unknown), (is_owner, !is_owner));
     }
+}
+
+fn first_segment(world: &mut World) -> Object {
+    checkpoint(world, 1);
+    answer(world, None);
+    world.pass(secs(1));
+    let program = world.cluster.named_program("p").unwrap();
+    program.record.segments(program.id()).next().unwrap()
+}
+
+#[test]
+fn a_segment_that_the_store_loses_is_found_unasked_and_is_a_problem_until_it_is_put_back() {
+    let mut world = world("7d");
+    let segment = first_segment(&mut world);
+    world.damaged.insert(segment.clone());
+    world.pass(secs(300));
+    world.elect();
+    world.pass(secs(5));
+    assert!(world.has_problem("lost a part of the history of p"));
+
+    world.damaged.remove(&segment);
+    world.pass(secs(700));
+    assert!(!world.has_problem("history"));
+}
+
+#[test]
+fn a_segment_that_is_under_an_older_key_than_its_record_says_is_written_again() {
+    let mut world = world("7d");
+    let segment = first_segment(&mut world);
+    let conditions = [(segment.clone(), Condition::UnderOldKey)];
+    world.cluster.handle_segments_read(world.incarnation("p").program, &conditions);
+    world.pass(secs(1));
+    let [order] = &answer(&mut world, None)[..] else { panic!("it is not written again") };
+    assert_eq!(order.merged[0].object(order.program), segment);
 }
 
 #[test]

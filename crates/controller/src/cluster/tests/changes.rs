@@ -249,7 +249,7 @@ fn a_program_that_exits_just_after_its_upgrade_can_be_rescued_for_a_day() {
         world.elect();
         world.pass(secs(130));
         assert!(!world.has_problem("p0"));
-        assert_eq!(world.jobs.contains(&Job::Collect(id, Layers::All)), !is_kept);
+        assert!(!world.jobs.contains(&Job::Collect(id, Layers::All)), "its way back has gone");
         world.node("e0").ignores_reviews = true;
         world.ask(Command::Fork("p0".into(), Fork { name: "f".into(), ..Fork::default() }));
         let is_rescue =

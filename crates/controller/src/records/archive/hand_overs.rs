@@ -3,20 +3,22 @@
 //! A history's [refuge](driftwood_protocol::refuge) has the same moment, but only for two checkpoints, since it keeps
 //! a part of a log from being trimmed. A point's records are copied to the store, so it can stay for a day.
 
+use driftwood_protocol::History;
 use driftwood_protocol::past::{Point, Segment};
 use driftwood_protocol::refuge::OldCode;
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, KeptPoint};
+use super::{Archive, KeptPoint, RECORD_BYTES_MAX, encode_compactly, stored_bytes};
 
 const KEPT_FOR_MS: u64 = 24 * 3_600_000;
-/// Each is a whole checkpoint. With two, a rollback that has kept a spoilt state can still be followed by a rewind.
-const HAND_OVERS_MAX: usize = 2;
+/// A program whose ways back take so much of the store, or of its record, gets new code only from a rollback.
+const STORED_BYTES_MAX: u64 = 16 << 30;
+const RECORDED_BYTES_MAX: usize = RECORD_BYTES_MAX / 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct HandOver {
     pub until_ms: u64,
-    /// If the checkpoint has all of the old code's records, no segment is written that would have its spec.
+    /// What tells its spec from the next, until a segment has that.
     old_code: Option<OldCode>,
 }
 
@@ -29,9 +31,23 @@ impl Archive {
             self.points.push(KeptPoint::new(last, now_ms));
         }
         let hand_over = HandOver { until_ms: now_ms.saturating_add(KEPT_FOR_MS), old_code };
-        self.points.last_mut().expect("there is one").hand_over = Some(hand_over);
-        let kept = self.points.iter_mut().rev().filter(|it| it.hand_over.is_some());
-        kept.skip(HAND_OVERS_MAX).for_each(|it| it.hand_over = None);
+        // Only hundreds of rollbacks get this far. Each leaves code that is being taken back.
+        let has_room = self.hand_overs_in_record() <= RECORD_BYTES_MAX;
+        self.points.last_mut().expect("there is one").hand_over = has_room.then_some(hand_over);
+    }
+
+    /// Whether an upgrade may add a way back.
+    pub fn has_room_for_hand_over(&self) -> bool {
+        stored_bytes(self.ways_back(), &History::default()) < STORED_BYTES_MAX
+            && self.hand_overs_in_record() < RECORDED_BYTES_MAX
+    }
+
+    fn hand_overs_in_record(&self) -> usize {
+        encode_compactly(&Vec::from_iter(self.ways_back())).len()
+    }
+
+    fn ways_back(&self) -> impl Iterator<Item = &KeptPoint> {
+        self.points.iter().filter(|it| it.hand_over.is_some())
     }
 
     /// The `uid` of each code that has handed over, newest first, and what tells its spec from the next.
@@ -41,12 +57,14 @@ impl Archive {
     }
 
     pub fn hand_over_segments(&self) -> impl Iterator<Item = &Segment> {
-        let kept = self.points.iter().filter(|it| it.hand_over.is_some());
-        kept.flat_map(|it| &it.point.lineage.segments)
+        self.ways_back().flat_map(|KeptPoint { point, .. }| {
+            let inherited = point.lineage.parent.iter().flat_map(|it| it.stretches());
+            inherited.flat_map(|it| it.segments).chain(&point.lineage.segments)
+        })
     }
 
     /// Leaves those that are too old by then to `[history]`.
-    pub fn forget_hand_overs(&mut self, now_ms: u64) {
+    pub(super) fn forget_hand_overs(&mut self, now_ms: u64) {
         self.points.iter_mut().for_each(|it| _ = it.hand_over.take_if(|it| it.until_ms <= now_ms));
     }
 }

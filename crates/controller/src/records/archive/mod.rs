@@ -7,21 +7,29 @@
 //!   too many points ────────────▶ two old ones become one, and no turn goes
 //! ```
 
+mod copying;
 mod hand_overs;
+pub mod inherited;
+mod losses;
 mod thinning;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_protocol::past::{Copied, Copying, Point, Retention, Segment, join_spans};
+use driftwood_protocol::fork::Parent;
+use driftwood_protocol::past::{Point, Retention, Segment, join_spans};
 use driftwood_protocol::rewind::Turns;
-use driftwood_protocol::{Checkpoint, History, KeyId, Layer, Lineage, ModuleHash, Position, Span};
+use driftwood_protocol::{Checkpoint, History, Layer, Lineage, ModuleHash, ProgramId, Span};
 use serde::{Deserialize, Serialize};
 
 use self::hand_overs::HandOver;
+use super::encode_compactly;
 
-/// These two bound the record. So many segments hold over 15 GiB.
+/// Points are thinned to so many. Each upgrade and rewind begins one that cannot be, so there may be more.
 const POINTS_MAX: usize = 64;
+/// So many segments hold over 15 GiB, and fit the record beside those.
 const SEGMENTS_MAX: usize = 1_024;
+/// The most of a record, compressed, that an archive takes. That is room for about a thousand upgrades and rewinds.
+const RECORD_BYTES_MAX: usize = 256 << 10;
 /// A checkpoint's records take up to so long to replay...
 const CHECKPOINT_RAN_MS: u64 = 4_000;
 /// ...so a point that takes another after this long stays below 20 s.
@@ -33,8 +41,6 @@ const POINT_SPANS_MAX: usize = 16;
 /// The last few checkpoints that are this much replay apart are kept too, since recent turns are read the most.
 const SHORTCUT_RAN_MS: u64 = 500;
 const SHORTCUTS_MAX: usize = 4;
-/// A segment this small is written again with the next chunks, so that turns do not each leave an object.
-const SMALL_SEGMENT_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archive {
@@ -45,6 +51,9 @@ pub struct Archive {
     /// See [`Past::rewinds`](driftwood_protocol::past::Past::rewinds).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     rewinds: Vec<Turns>,
+    /// The key of each object that the store has lost, and when that was found.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    lost: BTreeMap<String, u64>,
 }
 
 /// Times are by the [cluster's clock](super::Settings::clock_ms), so that no wrong date deletes a history.
@@ -68,10 +77,17 @@ struct KeptPoint {
     /// Set while it is the way back from an upgrade, whatever `[history]` says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     hand_over: Option<HandOver>,
+    /// Set while its parent has the turns that the program keeps for another's rewind.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_inherited: bool,
+    /// Set if it has a parent, and ends in the middle of a wake that may yet become a turn.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    ends_awake: bool,
 }
 
 impl KeptPoint {
-    fn new(point: Point, now_ms: u64) -> Self {
+    fn new(mut point: Point, now_ms: u64) -> Self {
+        point.lineage.parent.iter_mut().for_each(|it| inherited::shorten(it));
         Self {
             uncopied: u64::from(!point.lineage.spans.is_empty()),
             point,
@@ -82,12 +98,15 @@ impl KeptPoint {
             uncopied_since_ms: now_ms,
             is_broken: false,
             hand_over: None,
+            is_inherited: false,
+            ends_awake: false,
         }
     }
 
     fn expires_ms(&self, retention: Option<Retention>) -> u64 {
         let by_retention = self.ended_ms.saturating_add(retention.map_or(0, |it| it.keep_ms));
-        self.hand_over.as_ref().map_or(by_retention, |it| it.until_ms)
+        let unless_way_back = if self.is_inherited { u64::MAX } else { by_retention };
+        self.hand_over.as_ref().map_or(unless_way_back, |it| it.until_ms)
     }
 
     /// Whether it has been given up on before all its records were copied.
@@ -104,6 +123,7 @@ impl KeptPoint {
     fn leads_to(&self, next: &Point) -> bool {
         let Self { point, .. } = self;
         (&point.uid, point.revision, point.end) == (&next.uid, next.revision, Some(next.start()))
+            && point.lineage.parent.is_none()
             && !(point.lacks_checkpoint || self.has_gap() || self.is_broken)
     }
 
@@ -120,10 +140,58 @@ impl KeptPoint {
             && self.point.lineage.spans.len() < POINT_SPANS_MAX
     }
 
-    fn checkpoints_mut(&mut self) -> impl Iterator<Item = &mut Checkpoint> {
-        let shortcuts = self.shortcuts.iter_mut().map(|it| &mut it.0);
-        std::iter::once(&mut self.point.lineage.checkpoint).chain(shortcuts)
+    /// Whether it stays whatever `[history]` says.
+    fn is_pinned(&self) -> bool {
+        self.hand_over.is_some() || self.is_inherited
     }
+
+    /// Whether it keeps a part of some log.
+    fn has_spans(&self) -> bool {
+        self.uncopied > 0
+            || self.point.lineage.parent.iter().any(|it| it.all_spans().next().is_some())
+    }
+
+    /// A way back has no segment if its code was checkpointed as it handed over, and a segment is where a spec is kept.
+    fn lacks_spec(&self) -> bool {
+        let Lineage { segments, spans, .. } = &self.point.lineage;
+        self.hand_over.is_some() && segments.is_empty() && spans.is_empty()
+    }
+
+    /// With whose layers it is made of, if this is a point of `own`.
+    fn first_checkpoint(&self, own: ProgramId) -> (ProgramId, &Checkpoint) {
+        let Lineage { checkpoint, parent, .. } = &self.point.lineage;
+        parent.as_ref().map_or((own, checkpoint), |it| (it.id, &it.checkpoint))
+    }
+
+    fn checkpoints_mut(
+        &mut self,
+        own: ProgramId,
+    ) -> impl Iterator<Item = (ProgramId, &mut Checkpoint)> {
+        let Lineage { checkpoint, parent, .. } = &mut self.point.lineage;
+        let first = parent.as_mut().map_or((own, checkpoint), |it| (it.id, &mut it.checkpoint));
+        std::iter::once(first).chain(self.shortcuts.iter_mut().map(move |it| (own, &mut it.0)))
+    }
+
+    /// Its turns can then be listed, and not replayed.
+    fn drop_start(&mut self) {
+        let Point { lineage, lacks_checkpoint, .. } = &mut self.point;
+        (lineage.checkpoint.layers, lineage.parent, *lacks_checkpoint) = (Vec::new(), None, true);
+    }
+}
+
+/// What the store has for some points, beside `history`.
+fn stored_bytes<'a>(points: impl Iterator<Item = &'a KeptPoint>, history: &History) -> u64 {
+    let (mut layers, mut bytes) = (BTreeSet::<&Layer>::new(), 0u64);
+    for kept @ KeptPoint { point, shortcuts, .. } in points {
+        let (_, first) = kept.first_checkpoint(ProgramId::default());
+        layers.extend(shortcuts.iter().map(|it| &it.0).chain([first]).flat_map(|it| &it.layers));
+        let inherited = point.lineage.parent.iter().flat_map(|it| it.stretches());
+        let segments = inherited.flat_map(|it| it.segments).chain(&point.lineage.segments);
+        bytes = segments.map(|it| it.bytes).fold(bytes, u64::saturating_add);
+    }
+    let inherited = history.parents().flat_map(|it| &it.checkpoint.layers);
+    history.layers().chain(inherited).for_each(|it| _ = layers.remove(it));
+    layers.iter().map(|it| it.bytes).fold(bytes, u64::saturating_add)
 }
 
 /// What it names.
@@ -153,13 +221,26 @@ impl Archive {
         self.points.iter().flat_map(|it| &it.point.lineage.segments)
     }
 
+    /// The pasts that its points begin with.
+    pub fn parents(&self) -> impl Iterator<Item = &Parent> {
+        self.points.iter().filter_map(|it| it.point.lineage.parent.as_deref())
+    }
+
+    fn parents_mut(&mut self) -> impl Iterator<Item = &mut Parent> {
+        self.points.iter_mut().filter_map(|it| it.point.lineage.parent.as_deref_mut())
+    }
+
     /// Those that have yet to be copied. They are closed.
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
-        self.points.iter().flat_map(|it| &it.point.lineage.spans)
+        let own = self.points.iter().flat_map(|it| &it.point.lineage.spans);
+        own.chain(self.parents().flat_map(Parent::all_spans))
     }
 
     pub fn spans_mut(&mut self) -> impl Iterator<Item = &mut Span> {
-        self.points.iter_mut().flat_map(|it| &mut it.point.lineage.spans)
+        self.points.iter_mut().flat_map(|it| {
+            let Lineage { spans, parent, .. } = &mut it.point.lineage;
+            spans.iter_mut().chain(parent.iter_mut().flat_map(|it| it.all_spans_mut()))
+        })
     }
 
     pub fn modules(&self) -> BTreeSet<ModuleHash> {
@@ -168,15 +249,20 @@ impl Archive {
 
     /// Whether a segment has yet to be written for this `uid`, and so needs its spec.
     pub fn awaits_copy_of(&self, uid: &str) -> bool {
-        self.points.iter().any(|it| it.uncopied > 0 && it.point.uid == uid)
+        self.points.iter().any(|it| (it.uncopied > 0 || it.lacks_spec()) && it.point.uid == uid)
     }
 
-    /// What the store has for it alone, beside `history`.
+    /// What the store has for `[history]` alone, beside `history`.
     pub fn bytes(&self, history: &History) -> u64 {
-        let mut layers = BTreeSet::from_iter(self.checkpoints().flat_map(|it| &it.layers));
-        history.layers().for_each(|it| _ = layers.remove(it));
-        let sizes = layers.iter().map(|it| it.bytes).chain(self.segments().map(|it| it.bytes));
-        sizes.fold(0, u64::saturating_add)
+        stored_bytes(self.points.iter().filter(|it| !it.is_pinned()), history)
+    }
+
+    /// Whether the program's record has room for it. Only many points, or those with a past, can fill that.
+    fn fits_record(&self) -> bool {
+        let is_small = self.points.len() <= POINTS_MAX
+            && self.segments().count() <= SEGMENTS_MAX
+            && self.parents().next().is_none();
+        is_small || encode_compactly(self).len() <= RECORD_BYTES_MAX
     }
 
     /// When the first of its points will be too old. Nothing, if it has none.
@@ -186,7 +272,7 @@ impl Archive {
 
     /// Since when its oldest spans have waited to be copied.
     pub fn uncopied_since_ms(&self) -> Option<u64> {
-        self.points.iter().find(|it| it.uncopied > 0).map(|it| it.uncopied_since_ms)
+        self.points.iter().find(|it| it.has_spans()).map(|it| it.uncopied_since_ms)
     }
 }
 
@@ -208,6 +294,30 @@ impl Archive {
         (last.point.end, last.ended_ms, last.uncopied) = (next.end, now_ms, last.uncopied + 1);
     }
 
+    /// The checkpoint that has displaced its last lineage was taken while the guest was at work.
+    pub fn handle_awake_end(&mut self) {
+        let last = self.points.last_mut().filter(|it| it.point.lineage.parent.is_some());
+        last.into_iter().for_each(|it| it.ends_awake = true);
+    }
+
+    /// Keeps a fork's `first` lineage, and so the turns in its parent, until [`Self::forget_inherited`].
+    pub fn keep_inherited(&mut self, first: Point, now_ms: u64) {
+        self.points.push(KeptPoint { is_inherited: true, ..KeptPoint::new(first, now_ms) });
+    }
+
+    pub fn has_inherited(&self) -> bool {
+        self.points.first().is_some_and(|it| it.is_inherited)
+    }
+
+    pub fn forget_inherited(&mut self) {
+        self.points.retain(|it| !it.is_inherited);
+    }
+
+    /// The program is being removed.
+    pub fn clear(&mut self) {
+        *self = Self { next_serial: self.next_serial, ..Self::default() };
+    }
+
     pub fn handle_rewind(&mut self, skipped: Turns) {
         self.rewinds.extend(self.points.first().map(|_| skipped));
     }
@@ -217,11 +327,10 @@ impl Archive {
         retention.into_iter().for_each(|it| self.thin(it));
         let size_bytes = retention.map_or(0, |it| it.size_bytes);
         self.forget_hand_overs(now_ms);
-        while let Some(oldest) = self.points.iter().position(|it| it.hand_over.is_none()) {
+        while let Some(oldest) = self.points.iter().position(|it| !it.is_pinned()) {
             let has_expired =
                 retention.is_none() || self.points[oldest].expires_ms(retention) <= now_ms;
-            let fits = self.points.len() <= POINTS_MAX && self.segments().count() <= SEGMENTS_MAX;
-            if !has_expired && fits && self.bytes(history) <= size_bytes {
+            if !has_expired && self.bytes(history) <= size_bytes && self.fits_record() {
                 break;
             }
             if has_expired || self.points.len() > 1 || self.points[oldest].shortcuts.is_empty() {
@@ -255,139 +364,13 @@ impl Archive {
         }
     }
 
-    /// The point that has this segment takes no more, so that later turns do not depend on it.
-    pub fn handle_lost_segment(&mut self, serial: u64) {
-        for KeptPoint { point, is_broken, .. } in &mut self.points {
-            *is_broken |= point.lineage.segments.iter().any(|it| it.serial == serial);
-        }
-    }
-
-    /// Lets go of the oldest spans, whose turns are then missing.
-    pub fn give_up_copying(&mut self) {
-        let Some(kept) = self.points.iter_mut().find(|it| it.uncopied > 0) else { return };
-        let (stored_until, point) = (kept.point.stored_until(), &mut kept.point);
-        (point.lineage.spans, point.end) = (Vec::new(), point.end.or(Some(stored_until + 1)));
-        kept.shortcuts.retain(|it| it.0.chunks < stored_until);
-        kept.uncopied = 0;
-    }
-
-    /// Stops naming the checkpoints that have this layer.
-    pub fn handle_lost(&mut self, layer: Layer) {
-        for KeptPoint { point, shortcuts, .. } in &mut self.points {
-            shortcuts.retain(|it| !it.0.layers.contains(&layer));
-            if point.lineage.checkpoint.layers.contains(&layer) {
-                (point.lineage.checkpoint.layers, point.lacks_checkpoint) = (Vec::new(), true);
-            }
-        }
-    }
-
     /// Like [`History::rewrite`].
-    pub fn rewrite(&mut self, old: &[Layer], base: Layer) {
-        let checkpoints = self.points.iter_mut().flat_map(KeptPoint::checkpoints_mut);
+    pub fn rewrite(&mut self, own: ProgramId, of: ProgramId, old: &[Layer], base: Layer) {
         let is_rewrite = old.last().is_some_and(|top| base.is_rewrite_of(top));
+        let checkpoints = self.points.iter_mut().flat_map(|it| it.checkpoints_mut(own));
         checkpoints
-            .filter(|it| is_rewrite && it.layers == old)
-            .for_each(|it| it.layers = vec![base]);
-    }
-}
-
-/// Writing segments.
-impl Archive {
-    /// The next to write: for the oldest spans, or else in place of one that is under a key before the `current`, or
-    /// of two that thinning has brought together. The order lacks its ticket, its program and its spec.
-    pub fn next_copy(&self, current: KeyId) -> Option<Copying> {
-        let order = |point: &Point, merged: &[Segment], spans: &[Span], from, end| Copying {
-            serial: self.next_serial,
-            uid: point.uid.clone(),
-            merged: merged.to_vec(),
-            spans: spans.to_vec(),
-            from,
-            end,
-            ..Copying::default()
-        };
-        if let Some(KeptPoint { point, is_broken, .. }) =
-            self.points.iter().find(|it| it.uncopied > 0)
-        {
-            let Lineage { segments, spans, .. } = &point.lineage;
-            let segments = if *is_broken { &[][..] } else { segments };
-            let merged = worth_merging(segments);
-            let checked = segments[..segments.len() - merged.len()].to_vec();
-            return Some(Copying {
-                checked,
-                ..order(point, merged, spans, point.stored_until(), point.end)
-            });
-        }
-        let under_old_key = self.points.iter().find_map(|KeptPoint { point, .. }| {
-            let old = point.lineage.segments.iter().find(|it| it.key_id < current)?;
-            Some((point, std::slice::from_ref(old)))
-        });
-        let (point, segments) = under_old_key.or_else(|| self.segments_to_join())?;
-        let end = segments.last()?.chunks.end;
-        Some(order(point, segments, &[], end, Some(end)))
-    }
-
-    /// Anything may have been dropped or added since the `order`.
-    pub fn handle_copied(&mut self, order: &Copying, copied: Copied, current: KeyId, now_ms: u64) {
-        let is_its = |KeptPoint { point, .. }: &KeptPoint| {
-            let is_waiting = !point.lineage.spans.is_empty() && point.stored_until() == order.from;
-            point.uid == order.uid
-                && order.merged.iter().all(|it| point.lineage.segments.contains(it))
-                && (order.spans.is_empty() || is_waiting)
-        };
-        let index =
-            self.points.iter().position(is_its).filter(|_| order.serial == self.next_serial);
-        let Some(index) = index else { return };
-        let kept = &mut self.points[index];
-        let segments = &mut kept.point.lineage.segments;
-        if let Some(new) = copied.segment {
-            segments.retain(|it| !new.chunks.contains(&it.chunks.start));
-            segments.insert(segments.partition_point(|it| it.chunks.end <= new.chunks.start), new);
-            self.next_serial += 1;
-        }
-        // Those that it has left are lost, and so need no key.
-        segments
-            .iter_mut()
-            .filter(|it| order.merged.contains(it))
-            .for_each(|it| it.key_id = current);
-        let Some(last) = order.spans.last() else { return };
-        (kept.ran_ms, kept.uncopied_since_ms) = (kept.ran_ms.saturating_add(copied.ran_ms), now_ms);
-        if copied.is_partial {
-            return;
-        }
-        let (stored_until, point) = (kept.point.stored_until(), &mut kept.point);
-        if point.end == order.end {
-            (point.lineage.spans, point.end, kept.uncopied) = (Vec::new(), Some(stored_until), 0);
-        } else {
-            // A checkpoint can fall between two chunks of one entry.
-            let shared = Position(last.range().end.0.saturating_sub(1));
-            point.lineage.spans.retain(|it| it.epoch >= last.epoch);
-            let same = point.lineage.spans.iter_mut().filter(|it| it.epoch == last.epoch);
-            same.for_each(|it| it.from = it.from.max(shared).min(it.range().end));
-            kept.uncopied = kept.uncopied.saturating_sub(1).max(1);
-        }
-        if kept.uncopied == 0 && kept.point.lineage.segments.is_empty() && kept.hand_over.is_none()
-        {
-            self.points.remove(index);
-        }
-        self.drop_spare_shortcuts();
-    }
-}
-
-/// The last ones, while each is at most twice the size of those after it. So a point has few, and each byte
-/// is written only a few times.
-fn worth_merging(segments: &[Segment]) -> &[Segment] {
-    let Some((last, earlier)) = segments.split_last() else { return segments };
-    let mut bytes = last.bytes;
-    let is_small = |it: &&Segment| {
-        let later = bytes;
-        bytes += it.bytes;
-        it.bytes <= SMALL_SEGMENT_BYTES.max(2 * later)
-    };
-    let count = earlier.iter().rev().take_while(is_small).count();
-    if count == 0 && last.bytes > SMALL_SEGMENT_BYTES {
-        &[]
-    } else {
-        &segments[earlier.len() - count..]
+            .filter(|(whose, it)| is_rewrite && *whose == of && it.layers == old)
+            .for_each(|(_, it)| it.layers = vec![base]);
     }
 }
 

@@ -1,4 +1,7 @@
-use driftwood_protocol::{Boot, Epoch, Lineage, Tag};
+use driftwood_protocol::past::{Copied, Copying};
+use driftwood_protocol::{Boot, Epoch, KeyId, Position, Tag};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 
@@ -29,6 +32,7 @@ fn copied(order: &Copying, bytes: u64, ran_ms: u64, key_id: KeyId) -> Copied {
         bytes: bytes + order.merged.iter().map(|it| it.bytes).sum::<u64>(),
         index_bytes: 0,
         key_id,
+        under: None,
     };
     Copied { segment: Some(segment), ran_ms, is_partial: false }
 }
@@ -85,7 +89,7 @@ fn ten_thousand_checkpoints_leave_a_small_record_and_each_byte_is_written_a_few_
 }
 
 #[test]
-fn points_go_by_age_by_size_and_if_they_cannot_be_thinned_by_count_oldest_first() {
+fn points_go_by_age_by_size_and_if_they_cannot_be_thinned_by_the_size_of_the_record_oldest_first() {
     let (mut archive, history) = (Archive::default(), History::default());
     for day in 0..10 {
         archive.extend(displaced(day, 100 << 20), WEEK, day * DAY_MS);
@@ -103,9 +107,15 @@ fn points_go_by_age_by_size_and_if_they_cannot_be_thinned_by_count_oldest_first(
     archive.trim(Some(WEEK), &history, 16 * DAY_MS);
     assert_eq!((starts(&archive), archive.next_serial()), (vec![], serial + 1));
 
-    (0..400).for_each(|n| archive.extend(displaced(n, 1), WEEK, 0));
-    archive.trim(Some(WEEK), &history, 0);
-    assert_eq!(starts(&archive).len(), POINTS_MAX);
+    // Each is of other code, and has a uid as random as a real one, only longer.
+    let uid = |n: u64| {
+        String::from_iter((0..24).map(|it| format!("{:x}", xxh3_64(&(24 * n + it).to_le_bytes()))))
+    };
+    for (n, expected) in [(0..1_000, 0..=0), (1_000..1_300, 1..=3_000)] {
+        n.for_each(|n| archive.extend(Point { uid: uid(n), ..displaced(n, 1) }, WEEK, 0));
+        archive.trim(Some(WEEK), &history, 0);
+        assert!(expected.contains(&starts(&archive)[0]) && archive.fits_record());
+    }
     archive.trim(None, &history, 0);
     assert!(starts(&archive).is_empty());
 }
@@ -131,7 +141,7 @@ fn spans_that_are_given_up_leave_a_gap_and_the_next_checkpoint_begins_a_point() 
     let mut archive = Archive::default();
     archive.extend(displaced(0, 1), WEEK, 0);
     let order = archive.next_copy(KEY).unwrap();
-    archive.give_up_copying();
+    archive.give_up(&order);
     archive.handle_copied(&order, copied(&order, 1, 1, KEY), KEY, 0);
     assert_eq!((archive.spans().count(), archive.segments().count()), (0, 0));
     archive.extend(displaced(1, 1), WEEK, 0);
@@ -193,7 +203,7 @@ fn the_turns_after_a_lost_segment_keep_a_checkpoint_of_their_own() {
         archive.extend(displaced(1, 1), WEEK, 0);
         let order = archive.next_copy(KEY).unwrap();
         let read = if is_merged { &order.merged } else { &order.checked };
-        archive.handle_lost_segment(read[0].serial);
+        archive.handle_lost_segment(ProgramId(1), &read[0].object(ProgramId(1)), 0);
         let rest = copied(&Copying { merged: Vec::new(), ..order.clone() }, 1, 1, KEY);
         archive.handle_copied(&order, rest, KEY, 0);
         for n in 2..20 {

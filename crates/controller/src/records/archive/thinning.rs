@@ -17,7 +17,7 @@ impl Archive {
         while self.points.len() > POINTS_MAX {
             let pairs = self.points[..self.points.len() - UNTHINNED_POINTS].windows(2).enumerate();
             let cheapest = pairs
-                .filter(|(_, it)| it[1].hand_over.is_none() && it[0].may_absorb(&it[1], retention))
+                .filter(|(_, it)| !it[1].is_pinned() && it[0].may_absorb(&it[1], retention))
                 .min_by_key(|(_, it)| it[0].ran_ms.saturating_add(it[1].ran_ms));
             let Some((index, _)) = cheapest else { return };
             let later = self.points.remove(index + 1);

@@ -101,7 +101,14 @@ impl Verb {
         };
         let (mut tally, progress) = (Tally::default(), spinner(format!("{past} 0")));
         let pages = client.programs(ProgramQuery { urls: Some(false), ..query });
-        let programs = pages.map_ok(|page| stream::iter(page.into_iter().map(Ok))).try_flatten();
+        // What a rewind has left goes with its program, unless that was removed under 0.5.0.
+        let is_selected = |it: &ProgramView| match self {
+            Self::Retry => !it.left_behind,
+            _ => it.left_by.is_none(),
+        };
+        let programs = pages
+            .map_ok(|page| stream::iter(page.into_iter().filter(is_selected).map(Ok)))
+            .try_flatten();
         let outcomes = programs.map_ok(async |it| {
             Ok::<_, Refusal>(self.apply(client, &it).await.map_err(|why| naming(&it, why)))
         });

@@ -81,7 +81,7 @@ impl Rewind {
                 text += "It runs the code that it had before its upgrade.\n";
             }
             let left = turns.map_or("its end".to_owned(), |it| it.to_string());
-            text += &format!("It has left {left} behind, which the paused fork {fork} keeps until you remove it.\n");
+            text += &format!("It has left {left} behind, which the paused fork {fork} keeps until you remove either.\n");
             text += &calls("These calls may have been carried out:", effects, *unlisted_effects);
             if let count @ 1.. = rewound.alarms_in_doubt {
                 text += &format!("Alarms that count as fired, since nothing that is kept says whether they have: {count}\n");

@@ -44,7 +44,8 @@ impl Args {
             ProgramQuery { app: self.app.clone(), urls: Some(false), ..ProgramQuery::default() };
         let pages = client.programs(query);
         // A paused program that has ended can never be released.
-        let is_held = |it: &ProgramView| it.held && !(it.paused && it.outcome.is_some());
+        let is_held =
+            |it: &ProgramView| it.held && !it.left_behind && !(it.paused && it.outcome.is_some());
         let held = pages.map_ok(|page| stream::iter(page.into_iter().filter(is_held).map(Ok)));
         let releases = held.try_flatten().map_ok(async |program| {
             if program.held_in_original {

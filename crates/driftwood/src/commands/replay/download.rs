@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use bytes::{Bytes, BytesMut};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{ProgramState, Refusal};
-use driftwood_executor::decode_entry;
+use driftwood_executor::{chunks_in_segment, decode_entry};
 use driftwood_image::Image;
 use driftwood_protocol::control::{Assignment, Incarnation};
 use driftwood_protocol::{Lineage, ProgramId, Spec};
@@ -97,6 +97,17 @@ async fn layers(client: &Client, id: ProgramId, lineage: &Lineage) -> Result<Vec
 
 async fn tail(client: &Client, program: ProgramId, lineage: &Lineage) -> anyhow::Result<Tail> {
     let (mut tail, first) = (Tail::new(), lineage.checkpoint.chunks);
+    for segment in &lineage.segments {
+        let key = segment.key(program);
+        let object: BytesMut = client.object_in_pieces(&key, segment.bytes).try_collect().await?;
+        let chunks = chunks_in_segment(&object, segment).with_context(|| format!("in `{key}`"))?;
+        for (found, records) in chunks.into_iter().filter(|it| it.0 >= first) {
+            let due = first + tail.len() as u64;
+            ensure!(found == due, "in `{key}`: chunk {due} is due, but found {found}");
+            tail.push((format!("in `{key}`, chunk {found}"), records));
+        }
+    }
+    let unstored = first + tail.len() as u64;
     for span in &lineage.spans {
         let (incarnation, mut rest) = (Incarnation { program, epoch: span.epoch }, span.range());
         while !rest.is_empty() {
@@ -107,7 +118,8 @@ async fn tail(client: &Client, program: ProgramId, lineage: &Lineage) -> anyhow:
                     format!("at epoch {}, log {}, position {}", span.epoch, span.log, rest.start);
                 let (_, mut chunks) = decode_entry(&entry).with_context(|| place.clone())?;
                 // A checkpoint can fall between two chunks of one entry.
-                chunks.retain(|chunk| chunk.incarnation == incarnation && chunk.sequence >= first);
+                chunks
+                    .retain(|chunk| chunk.incarnation == incarnation && chunk.sequence >= unstored);
                 for chunk in chunks {
                     let (due, found) = (first + tail.len() as u64, chunk.sequence);
                     ensure!(found == due, "{place}: chunk {due} is due, but found {found}");

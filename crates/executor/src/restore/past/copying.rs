@@ -31,9 +31,13 @@ impl Default for CopyingLimits {
 impl Restorer {
     /// It tries once. `tag` is random.
     pub async fn copy_records(&self, order: &Copying, tag: Tag) -> Result<Copied, Unread> {
-        let &Copying { program, serial, ref uid, ref spans, from, end, .. } = order;
-        let wanted = Wanted { program, uid, spans, from, end };
-        let found = self.unstored(wanted, &self.background_tails).await?;
+        let &Copying { serial, ref uid, ref spans, from, end, .. } = order;
+        let (program, tails) = (order.author(), &self.background_tails);
+        let found = match (order.inherited_from, end) {
+            // A fork's parent goes on under its uid, and only the spans say where the fork has left it.
+            (Some(_), None) => self.read_blocks(program, spans, from..u64::MAX, tails).await?,
+            _ => self.unstored(Wanted { program, uid, spans, from, end }, tails).await?,
+        };
         let measured: Duration = found.blocks.iter().map(|it| it.ran).sum();
         let ran_ms = millis(if found.has_read_logs { measured + RAN_AT_MOST } else { measured });
 
@@ -43,14 +47,16 @@ impl Restorer {
             let first_byte = self.layers.cache.store().get_part(&segment.key(program), 0..1).await;
             first_byte.err().map(unread).inspect(|why| self.report_if_lost(program, segment, why));
         }
-        let mut contents = self.merge(order).await?;
+        let (mut contents, is_last_lost) = self.merge(order).await?;
         for mut block in found.blocks {
             contents.notes.append(&mut block.notes);
             contents.blocks.push(block);
         }
         let mut copied = Copied { segment: None, ran_ms, is_partial: found.is_partial };
-        let Some((first, last)) = contents.blocks.first().zip(contents.blocks.last()) else {
-            return Ok(copied);
+        let chunks = match contents.blocks.first().zip(contents.blocks.last()) {
+            Some((first, last)) => first.chunks.start..last.chunks.end,
+            None if spans.is_empty() && !is_last_lost => from..from,
+            None => return Ok(copied),
         };
         let mut turns = contents.notes.iter().filter_map(|(_, note)| match *note {
             Note::Began { number, at_ms, .. } => Some((number.0, at_ms)),
@@ -61,32 +67,42 @@ impl Restorer {
         let mut segment = Segment {
             serial,
             tag,
-            chunks: first.chunks.start..last.chunks.end,
+            chunks,
             turns: first_turn.map_or(0, |it| it.0)
                 ..last_turn.map_or(0, |it| it.0.saturating_add(1)),
             last_turn_ms: last_turn.map_or(0, |it| it.1),
             bytes: 0,
             index_bytes: 0,
             key_id: store.keys().progress().writes,
+            under: Some(order.program).filter(|it| *it != program),
         };
         let (object, index_bytes) =
             self.scheduler.run(Work::History, move || contents.encode()).await;
         (segment.bytes, segment.index_bytes) = (object.len() as u64, index_bytes as u64);
 
-        let _call = self.scheduler.admit(Work::StoreCall).await;
+        let call = self.scheduler.admit(Work::StoreCall).await;
         self.layers.meters.store_requests.add(1);
         self.layers.meters.checkpoint_bytes.add(object.len());
         store.put(&segment.key(program), object).await.map_err(unread)?;
-        self.recent.forget_before(program, uid, segment.chunks.end);
+        drop(call);
+        // The leader lets the journal go on this word, and deletes the segments that this one replaces.
+        self.layers.meters.store_requests.add(1);
+        let stored = self.layers.auditor.read_stored(&segment.object(program)).await;
+        stored.map_err(|why| Unread::Unavailable(format!("it cannot be read back: {why}")))?;
+        if order.inherited_from.is_none() {
+            self.recent.forget_before(program, uid, segment.chunks.end);
+        }
         copied.segment = Some(segment);
         Ok(copied)
     }
 
-    /// What the order's earlier segments have, as far back as none is lost.
-    async fn merge(&self, order: &Copying) -> Result<Contents, Unread> {
-        let mut all = Contents::default();
+    /// What the order's earlier segments have, as far back as none is lost, and whether the last is.
+    async fn merge(&self, order: &Copying) -> Result<(Contents, bool), Unread> {
+        let (mut all, mut is_lost) = (Contents::default(), false);
         for segment in &order.merged {
-            match self.get_segment(order.program, segment, Work::History).await {
+            let read = self.get_segment(order.author(), segment, Work::History).await;
+            is_lost = read.is_err();
+            match read {
                 Ok(Contents { mut notes, spec, mut blocks }) => {
                     all.notes.append(&mut notes);
                     all.blocks.append(&mut blocks);
@@ -96,6 +112,6 @@ impl Restorer {
                 Err(error) => return Err(error),
             }
         }
-        Ok(Contents { spec: order.spec.clone().or(all.spec), ..all })
+        Ok((Contents { spec: order.spec.clone().or(all.spec), ..all }, is_lost))
     }
 }

@@ -42,12 +42,12 @@ impl Restorer {
     }
 
     async fn search(&self, search: &mut Search<'_>, past: &Past) -> Result<(), Unread> {
-        let (program, moments_uid) = (past.program, search.next.uid.clone());
+        let moments_uid = search.next.uid.clone();
         for (point, source) in sources(past).into_iter().skip_while(|it| it.0.uid != moments_uid) {
             if point.uid != search.next.uid {
                 search.next = Place { uid: point.uid.clone(), chunks: 0 };
             }
-            let due = search.next.chunks;
+            let (program, due) = (past.program_of(&point.uid), search.next.chunks);
             match source {
                 _ if search.doubts.are_settled() => break,
                 _ if point.end.is_some_and(|it| it <= due) => {}

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::Error;
-use driftwood_protocol::control::{Incarnation, Report};
+use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::envelope::Unreadable;
 use driftwood_protocol::past::{Past, Segment};
 use driftwood_protocol::trace::Unread;
@@ -66,7 +66,7 @@ impl Restorer {
         let mut why =
             Unread::Lost("the code and the settings that it had are no longer kept".into());
         for segment in segments {
-            match self.get_segment(past.program, segment, Work::Restore).await {
+            match self.get_segment(past.program_of(uid), segment, Work::Restore).await {
                 Ok(Contents { spec: Some(spec), .. }) => return Ok(spec),
                 Ok(_) => {}
                 Err(error) => why = error,
@@ -91,6 +91,7 @@ impl Restorer {
             };
             let stretch =
                 read.await.map(|chunks| Stretch { chunks, end: Position(0), written_at: None });
+            let stretch = stretch.inspect_err(|why| self.report_if_lost(program, segment, why));
             (STORED, stretch.map_err(|why| ReadError::Lost(why.to_string())))
         })
     }
@@ -109,7 +110,7 @@ impl Restorer {
 
     fn report_if_lost(&self, program: ProgramId, segment: &Segment, why: &Unread) {
         if matches!(why, Unread::Lost(_)) {
-            self.outbox.report(Report::SegmentLost(program, segment.serial));
+            self.layers.auditor.report(segment.object(program));
         }
     }
 

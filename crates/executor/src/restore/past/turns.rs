@@ -41,7 +41,8 @@ impl Restorer {
             (Lister::new(selection, first), Instant::now() + STORE_TIMEOUT);
         let indexes = stream::iter(sources.drain(passed..)).map(|(point, source)| async move {
             let Source::Segment(segment) = source else { return (point, source, None) };
-            let read = timeout_at(deadline, self.get_index(past.program, segment)).await;
+            let read =
+                timeout_at(deadline, self.get_index(past.program_of(&point.uid), segment)).await;
             (point, source, Some(read.unwrap_or_else(|_| Err(late("the checkpoint store")))))
         });
         let mut indexes = indexes.buffered(READS_AT_ONCE).boxed();
@@ -53,7 +54,7 @@ impl Restorer {
                     (notes.map(|notes| (it.chunks.clone(), notes)), Some(it.turns.end))
                 }
                 (Source::Spans(from), _) => {
-                    let read = self.read_notes(past.program, point, from).await;
+                    let read = self.read_notes(past.program_of(&point.uid), point, from).await;
                     (
                         read.map_err(|why| if past.is_end_unknown { unknown_end() } else { why }),
                         None,

@@ -1,0 +1,97 @@
+//! The way back from each upgrade is kept for its day, and each kept point is whole in itself.
+
+use driftwood_protocol::control::Report;
+use driftwood_protocol::rewind::Before;
+use driftwood_protocol::trace::Unread;
+use driftwood_protocol::turn::TurnNumber;
+use driftwood_protocol::{Checkpoint, Layer, Position, Tag};
+
+use super::archiving::{answer, checkpoint, deploy, world};
+use super::world::*;
+use crate::cluster::{Command, Steer, keep};
+use crate::records::Archive;
+use crate::view::{Rewind, Rollback, Upgrade};
+
+fn upgrade(world: &mut World, module: &str) {
+    deploy(world, module, "1m");
+    world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap();
+}
+
+pub fn copy_all(world: &mut World) {
+    while {
+        world.pass(secs(1));
+        !answer(world, None).is_empty()
+    } {}
+}
+
+fn archive(world: &World) -> &Archive {
+    &world.cluster.named_program("p").unwrap().record.archive
+}
+
+#[test]
+fn no_later_upgrade_and_no_stop_ends_a_way_back_and_each_has_a_segment_for_its_spec() {
+    let mut world = world("1m");
+    for number in 0..12 {
+        upgrade(&mut world, &format!("code{number}"));
+        copy_all(&mut world);
+    }
+    world.command(Command::Stop("p".into())).unwrap();
+    copy_all(&mut world);
+    world.pass(secs(120));
+    assert_eq!(archive(&world).hand_overs().count(), 12);
+    assert!(archive(&world).points().all(|it| !it.0.lineage.segments.is_empty()));
+}
+
+#[test]
+fn an_upgrade_is_refused_once_the_ways_back_are_too_large_and_a_rollback_is_not() {
+    let mut world = world("1m");
+    let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
+    let layer = Layer { epoch: incarnation.epoch, serial: 1, tag: Tag::NONE, bytes: 16 << 30 };
+    let (checkpoint, from) = (Checkpoint { layers: vec![layer], chunks: 1 }, Position(0));
+    world
+        .report(&owner, Report::Checkpointed { waited_after: None, incarnation, checkpoint, from });
+    upgrade(&mut world, "new");
+    deploy(&mut world, "newer", "1m");
+    let refusal = world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap_err();
+    assert!(refusal.error.contains("ways back"), "{refusal}");
+
+    world
+        .steer(Steer::Rollback(Rollback { rewind: false, keep_state: true, to: Some(2) }))
+        .unwrap();
+    world.pass(secs(5));
+    assert_eq!(world.inspect("p").module.0, "old");
+}
+
+#[test]
+fn a_way_back_waits_out_an_outage_of_the_store() {
+    let mut world = world("1m");
+    world.pass(secs(1));
+    upgrade(&mut world, "new");
+    for _ in 0..100 {
+        answer(&mut world, Some(Unread::Unavailable("it is down".into())));
+        world.pass(secs(10));
+    }
+    assert!(archive(&world).spans().next().is_some());
+}
+
+#[test]
+fn a_way_back_from_before_a_first_checkpoint_keeps_the_past_that_it_needs_and_none_of_the_journal()
+{
+    let mut world = world("1m");
+    let layer = checkpoint(&mut world, 1);
+    let before = Some(Before::Turn(TurnNumber(1)));
+    world.nodes.values_mut().for_each(|it| it.finds.as_mut().unwrap().chunks = 15);
+    world.command(Command::Rewind("p".into(), Rewind { before, ..Rewind::default() })).unwrap();
+    world.pass(secs(1));
+    upgrade(&mut world, "new");
+    (2..=4).for_each(|serial| _ = checkpoint(&mut world, serial));
+    copy_all(&mut world);
+    world.pass(secs(120));
+
+    let [parent] = Vec::from_iter(archive(&world).parents())[..] else { panic!("it is not kept") };
+    assert_eq!((&parent.checkpoint.layers, &parent.segments[0].chunks), (&vec![layer], &(10..15)));
+    assert_eq!(archive(&world).spans().count(), 0);
+    let program = world.cluster.named_program("p").unwrap();
+    let list = keep::list(program.id(), &world.cluster.fleet, &world.cluster.forks);
+    assert!(list.objects(program.id()).is_superset(&program.record.objects(program.id())));
+}
