@@ -128,6 +128,17 @@ impl Point {
     }
 }
 
+/// The revision whose limits and rules a program had, before it got those of another and kept its code.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierRevision {
+    /// From its spec. If it is empty, it stands for any.
+    pub uid: String,
+    /// The date of the change, at which the program was not running.
+    pub until_ms: u64,
+    /// Its number, if that is known.
+    pub revision: Option<u64>,
+}
+
 /// The moment between two chunks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
@@ -148,6 +159,8 @@ pub struct Past {
     pub specs: Vec<Arc<Spec>>,
     /// For each rewind, oldest first: the turn that it went back to before, and the last that there had been.
     pub rewinds: Vec<Turns>,
+    /// Oldest first. They overrule what its points say.
+    pub earlier_revisions: Vec<EarlierRevision>,
     /// Whether its records may go on beyond its spans, in a log whose writer cannot be asked.
     pub is_end_unknown: bool,
 }

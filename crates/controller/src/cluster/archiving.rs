@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Order, millis};
 use driftwood_protocol::fork::Parent;
-use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
+use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, EarlierRevision, Point};
 use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::rewind::Turns;
 use driftwood_protocol::trace::Unread;
@@ -20,7 +20,7 @@ use super::Cluster;
 use super::fleet::Program;
 use super::names::Names;
 use super::policies::recovery;
-use crate::records::{Archive, Key, Rollout, inherited, to_json};
+use crate::records::{Archive, Key, inherited, to_json};
 use crate::view::{Problem, ProblemKind, Refusal, RefusalKind};
 
 const REVIEWS_PER_TICK: usize = 256;
@@ -143,10 +143,8 @@ impl Cluster {
         program: &Program,
         is_rollouts: bool,
     ) -> Result<(), Refusal> {
-        let rollout = self.apps.revisions(&program.spec.app)?.rollout().filter(|_| is_rollouts);
-        if rollout.is_some_and(Rollout::is_rollback)
-            || program.record.archive.has_room_for_hand_over()
-        {
+        let is_rollback = is_rollouts && self.rolled_back(program, &program.spec).is_some();
+        if is_rollback || program.record.archive.has_room_for_hand_over() {
             return Ok(());
         }
         let why = format!(
@@ -164,6 +162,15 @@ impl Cluster {
         let (last, now_ms) =
             (self.closed_point(spec, record.history.latest.clone()), self.clock_ms());
         self.change_archive(id, |it, _| it.keep_hand_over(last, old_code, now_ms));
+    }
+
+    /// The program, which has no owner, had the `old` limits and rules until now. Its lineage goes on.
+    pub(super) fn note_new_limits(&mut self, old: &Spec) {
+        let (uid, revision) = (old.uid.clone(), self.apps.revision_of(old));
+        let earlier = EarlierRevision { uid, until_ms: self.now_ms(), revision };
+        if old.history.is_some() {
+            self.change_archive(old.id, |it, _| it.handle_new_limits(earlier));
+        }
     }
 
     /// Its spec has changed, or what recovery keeps of it.

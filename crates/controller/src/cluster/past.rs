@@ -52,8 +52,16 @@ impl Cluster {
         let age = |uid: &String| (*uid == program.spec.uid, uids.iter().position(|it| it == uid));
         points.sort_by_cached_key(|it| (age(&it.uid), it.start()));
         let is_end_unknown = owner.is_some() && owner != reader;
-        let rewinds = archive.rewinds().to_vec();
-        let mut past = Past { program: program.id(), points, specs, rewinds, is_end_unknown };
+        let (rewinds, earlier_revisions) =
+            (archive.rewinds().to_vec(), archive.earlier_revisions().to_vec());
+        let mut past = Past {
+            program: program.id(),
+            points,
+            specs,
+            rewinds,
+            earlier_revisions,
+            is_end_unknown,
+        };
         if is_end_unknown {
             past.close(
                 self.fleet.owner_of(program).map(|it| it.vitals.durable).unwrap_or_default(),

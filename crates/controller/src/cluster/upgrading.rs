@@ -233,6 +233,9 @@ impl Cluster {
         let Some(old) = self.replace_spec(id, spec.clone()) else { return };
         self.fleet.change(id, |it| it.record.overrides = it.record.overrides.and(overrides));
         self.sort_in_roll(id);
+        if spec.uid == old.uid {
+            self.note_new_limits(&old);
+        }
         let text = match spec.uid == old.uid {
             true => "has its app's latest limits and egress rules".to_owned(),
             false => format!("was upgraded to module {:.12}", spec.module.0),

@@ -1,5 +1,7 @@
 //! What a rewind knows of the calls and the alarms that came after its moment, and what it keeps of those turns.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use driftwood_lab::{Cluster, wait};
 use driftwood_protocol::rewind::FIRINGS_MAX;
@@ -106,5 +108,50 @@ fn the_discarded_turns_can_be_read_are_run_by_no_bulk_command_and_go_with_their_
     assert_eq!(read[0]["input"], "print discarded");
     cluster.remove("a")?;
     assert_eq!(json_of(&cluster, &["ps"])?, serde_json::json!([]));
+    Ok(())
+}
+
+#[test]
+fn a_rewind_says_so_if_its_program_fails_again_at_once() -> Result<()> {
+    let cluster = cluster("env.DEPARTURES = 'http://forbidden.test/'")?;
+    cluster.start("probe", "a", &[])?;
+    visit(&cluster, "a")?.ask("count")?;
+    await_state(&cluster, "a", "failed")?;
+    let told = cluster.cli(&["rewind", "a"])?;
+    assert!(told.contains("It has failed again"), "{told}");
+    Ok(())
+}
+
+#[test]
+fn each_message_is_traced_under_its_own_revision_through_new_limits_and_new_code() -> Result<()> {
+    let cluster = cluster(HISTORY)?;
+    cluster.start("probe", "a", &[])?;
+    let mut user = visit(&cluster, "a")?;
+    user.ask("print first")?;
+    deploy(&cluster, &format!("memory = '900MiB'\n{HISTORY}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    user.ask("print second")?;
+    let revisions = Vec::from_iter(
+        json_of(&cluster, &["trace", "a"])?
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["revision"].clone()),
+    );
+    assert_eq!(revisions, [1, 1, 2]);
+
+    deploy(&cluster, &format!("env.NEW = '1'\n{HISTORY}"))?;
+    let sent = std::thread::scope(|scope| -> Result<_> {
+        let (upgrade, mut sent) = (scope.spawn(|| cluster.cli(&["upgrade", "a"])), 0);
+        while !upgrade.is_finished() {
+            user.ask("count-slowly")?;
+            std::thread::sleep(Duration::from_millis(20));
+            sent += 1;
+        }
+        upgrade.join().unwrap().map(|_| sent)
+    })?;
+    let turns = json_of(&cluster, &["trace", "a"])?;
+    let later = turns.as_array().unwrap()[3..].iter().filter(|it| it["cause"] == "message");
+    assert_eq!(later.map(|it| it["inputs"].as_u64().unwrap()).sum::<u64>(), sent, "{turns}");
     Ok(())
 }

@@ -16,7 +16,7 @@ mod thinning;
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::fork::Parent;
-use driftwood_protocol::past::{Point, Retention, Segment, join_spans};
+use driftwood_protocol::past::{EarlierRevision, Point, Retention, Segment, join_spans};
 use driftwood_protocol::rewind::Turns;
 use driftwood_protocol::{Checkpoint, History, Layer, Lineage, ModuleHash, ProgramId, Span};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ const POINT_SPANS_MAX: usize = 16;
 /// The last few checkpoints that are this much replay apart are kept too, since recent turns are read the most.
 const SHORTCUT_RAN_MS: u64 = 500;
 const SHORTCUTS_MAX: usize = 4;
+const EARLIER_REVISIONS_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archive {
@@ -51,6 +52,9 @@ pub struct Archive {
     /// See [`Past::rewinds`](driftwood_protocol::past::Past::rewinds).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     rewinds: Vec<Turns>,
+    /// Oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_revisions: Vec<EarlierRevision>,
     /// The key of each object that the store has lost, and when that was found.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     lost: BTreeMap<String, u64>,
@@ -208,6 +212,10 @@ impl Archive {
         &self.rewinds
     }
 
+    pub fn earlier_revisions(&self) -> &[EarlierRevision] {
+        &self.earlier_revisions
+    }
+
     /// Each point, and the later checkpoints within it.
     pub fn points(&self) -> impl Iterator<Item = (&Point, impl Iterator<Item = &Checkpoint>)> {
         self.points.iter().map(|it| (&it.point, it.shortcuts.iter().map(|it| &it.0)))
@@ -316,6 +324,16 @@ impl Archive {
     /// The program is being removed.
     pub fn clear(&mut self) {
         *self = Self { next_serial: self.next_serial, ..Self::default() };
+    }
+
+    /// Turns from before the oldest that is remembered have no revision.
+    pub fn handle_new_limits(&mut self, earlier: EarlierRevision) {
+        let all = &mut self.earlier_revisions;
+        all.push(earlier);
+        if all.len() > EARLIER_REVISIONS_MAX {
+            all.remove(0);
+            (all[0].uid, all[0].revision) = Default::default();
+        }
     }
 
     pub fn handle_rewind(&mut self, skipped: Turns) {

@@ -1,12 +1,17 @@
 //! `driftwood fork` and `rewind`.
 
+use std::time::Duration;
+
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, Forked, Rewound};
+use driftwood_controller::view::{self, Forked, ProgramState, ProgramView, Rewound};
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::rewind::Before;
 
 use super::programs::{Named, sentence_and_urls};
 use crate::commands::print::{self, Format, spinner};
+
+/// A program that was failing already fails again as soon as it finds its connections broken.
+const WATCHED_FOR: Duration = Duration::from_secs(1);
 
 /// Start a new program from a copy of another's memory. A failed one is copied from before its last turn
 #[derive(Debug, clap::Args)]
@@ -72,9 +77,16 @@ impl Rewind {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let Self { program: Named { name, format }, before, paused } = self;
         let progress = spinner(format!("rewinding {name}"));
-        let rewound = client.rewind(&name, view::Rewind { before, paused, request: None }).await;
+        let mut rewound =
+            client.rewind(&name, view::Rewind { before, paused, request: None }).await?;
+        if before.is_none() && !rewound.program.paused && rewound.program.outcome.is_none() {
+            tokio::time::sleep(WATCHED_FOR).await;
+            let later = client.inspect(&name).await.ok().map(|it| it.program);
+            let has_failed = |it: &ProgramView| it.id == rewound.program.id && it.outcome.is_some();
+            rewound.program = later.filter(has_failed).unwrap_or(rewound.program);
+        }
         drop(progress);
-        format.print(&rewound?, |rewound: &Rewound| {
+        format.print(&rewound, |rewound: &Rewound| {
             let Rewound { program, turns, effects, unlisted_effects, children, fork, .. } = rewound;
             let mut text = sentence_and_urls(program);
             if rewound.before_upgrade {
@@ -85,6 +97,9 @@ impl Rewind {
             text += &calls("These calls may have been carried out:", effects, *unlisted_effects);
             if let count @ 1.. = rewound.alarms_in_doubt {
                 text += &format!("Alarms that count as fired, since nothing that is kept says whether they have: {count}\n");
+            }
+            if program.state == ProgramState::Failed {
+                text += "It has failed again. Name an earlier turn with `--before`, or pass `--paused`.\n";
             }
             if !children.is_empty() {
                 text += &format!("Its children are not rewound: {}\n", children.join(", "));

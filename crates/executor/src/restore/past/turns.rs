@@ -73,6 +73,9 @@ impl Restorer {
         let (mut listing, present) = (lister.finish(), past.turns_before(TurnNumber(u64::MAX)));
         for turn in &mut listing.turns {
             turn.is_left_behind |= !present.iter().any(|it| it.contains(&turn.number.0));
+            let mut earlier = past.earlier_revisions.iter().filter(|it| turn.at_ms < it.until_ms);
+            let earlier = earlier.find(|it| it.uid.is_empty() || it.uid == turn.uid);
+            turn.revision = earlier.map_or(turn.revision, |it| it.revision);
         }
         let has_earlier = selection.prefers_newest
             && first > selection.numbers.start.max(1)
