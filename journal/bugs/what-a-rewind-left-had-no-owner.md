@@ -15,6 +15,9 @@
 **Fix.** Its record names its program. It is removed with that, by whichever leader finds the program gone, and commands for many programs pass it over. One that has been released, retried, rewound or upgraded is an ordinary fork.
 Its past is [copied to the store](../points-that-are-whole.md), its layers are pinned there and not on holders, and its `trace` has its program's turns up to the rewind. A removed program loses every object that no fork names. The index of forks goes both ways.
 
+Two things were missed at first. The simulation's judge of deletions found that holders gave the layers up before the store's copy had been read, so the audit now reads that first. And one object still kept the old key: the fork's logs, which are now made again after a rotation.
+`replay` has also learned to read segments, which it never could.
+
 A fork that 0.5.0 left is given to the program in its history, or else to the one that it is named after if no other can have had that name. One whose program is gone already stays.
 
 **What was rejected.** Never running the fork of a well program. It would then have needed a new kind of sleeper for `cp`, `upgrade` and its URL to go on working. It runs paused, as before, and is put away like any sleeper. A rollback's forks never run.

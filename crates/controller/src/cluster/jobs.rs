@@ -97,6 +97,8 @@ pub enum Finding {
     Raise(Raise),
     /// It is sound, and was stored at the end of this epoch, if it says.
     Console(Option<Epoch>),
+    /// The same, and it is under a key that has been replaced.
+    OldConsole(Option<Epoch>),
     /// How many ledgers are still short of a copy.
     Degraded(usize),
     /// How many layers each program with any object has, and which modules have any.

@@ -73,7 +73,15 @@ impl Cluster {
         let is_same_end =
             program.incarnation() == of && program.record.outcome.is_some() && !program.removed;
         match finding.filter(|_| is_same_end) {
-            Some(Finding::Console(epoch)) if self.is_last_console(program, epoch) => {
+            // Nobody has asked for such a fork, so it must not keep a key from being retired.
+            Some(Finding::OldConsole(_))
+                if program.record.is_only_kept() && program.keeps_history() =>
+            {
+                self.consoles.handle_missing(id, true, self.now);
+            }
+            Some(Finding::Console(epoch) | Finding::OldConsole(epoch))
+                if self.is_last_console(program, epoch) =>
+            {
                 self.handle_console_found(id);
             }
             Some(_) => self.consoles.handle_missing(id, program.keeps_history(), self.now),

@@ -138,7 +138,10 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
         Job::ScanStore => return scan_store(store).await,
         Job::ReadConsole(of, uid) => {
             let stored = stored_console::read(store, of.program, uid).await?;
-            return Ok(stored.map_or(Finding::Nothing, |it| Finding::Console(it.epoch)));
+            let key = store.key_id(&of.program.console_key(uid)).await;
+            let is_old = key.is_ok_and(|it| store.keys().is_old(it));
+            let finding = if is_old { Finding::OldConsole } else { Finding::Console };
+            return Ok(stored.map_or(Finding::Nothing, |it| finding(it.epoch)));
         }
         Job::TryStore => timeout(STORE_TRIAL_TIMEOUT, store.try_write()).await??,
         Job::RaiseGeneration(tag) => {

@@ -144,14 +144,18 @@ fn each_message_is_traced_under_its_own_revision_through_new_limits_and_new_code
     let sent = std::thread::scope(|scope| -> Result<_> {
         let (upgrade, mut sent) = (scope.spawn(|| cluster.cli(&["upgrade", "a"])), 0);
         while !upgrade.is_finished() {
-            user.ask("count-slowly")?;
+            user.ask("count")?;
             std::thread::sleep(Duration::from_millis(20));
             sent += 1;
         }
         upgrade.join().unwrap().map(|_| sent)
     })?;
     let turns = json_of(&cluster, &["trace", "a"])?;
-    let later = turns.as_array().unwrap()[3..].iter().filter(|it| it["cause"] == "message");
-    assert_eq!(later.map(|it| it["inputs"].as_u64().unwrap()).sum::<u64>(), sent, "{turns}");
+    let mut traced = 0;
+    for turn in &turns.as_array().unwrap()[3..] {
+        let read = || json_of(&cluster, &["trace", "a", "--turn", &turn["turn"].to_string()]);
+        traced += usize::from(turn["cause"] == "message" || read()?[0]["input"] == "count");
+    }
+    assert_eq!(traced, sent, "{turns}");
     Ok(())
 }

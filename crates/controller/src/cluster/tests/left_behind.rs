@@ -1,6 +1,6 @@
 //! What a rewind leaves belongs to its program.
 
-use driftwood_protocol::control::Outcome;
+use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::rewind::Before;
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{KeyId, Layer};
@@ -8,7 +8,7 @@ use driftwood_protocol::{KeyId, Layer};
 use super::archiving::{checkpoint, world};
 use super::ways_back::copy_all;
 use super::world::*;
-use crate::cluster::{Command, Job, Layers, keep};
+use crate::cluster::{Command, Finding, Job, Layers, keep};
 use crate::records::{Key, ProgramRecord};
 use crate::view::{ProgramState, Release, Rewind};
 
@@ -100,7 +100,14 @@ fn it_is_no_failure_lives_in_the_store_alone_and_moves_to_a_new_key() {
     world.command(Command::RotateKey).unwrap();
     copy_all(&mut world);
     assert_eq!(record(&world).history.parent().unwrap().segments[0].key_id, KeyId(2));
+    let fork = world.incarnation(LEFT);
+    world.cluster.consoles.look_for(fork.program, world.cluster.now);
+    world.cluster.consoles.poll_read(world.cluster.now);
+    world.nodes.values_mut().for_each(|it| it.received.clear());
+    world.cluster.handle_console_read(fork, Some(Finding::OldConsole(Some(fork.epoch))));
     checkpoint(&mut world, 5);
+    let mut orders = world.nodes.values().flat_map(|it| &it.received);
+    assert!(orders.any(|it| matches!(it, Order::SaveConsole(_))));
     world.pass(secs(10));
     let list = keep::list(id, &world.cluster.fleet, &world.cluster.forks);
     assert!(list.layers_to_spare().contains(&layer));
