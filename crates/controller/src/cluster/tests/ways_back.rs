@@ -48,8 +48,10 @@ fn an_upgrade_is_refused_once_the_ways_back_are_too_large_and_a_rollback_is_not(
     let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
     let layer = Layer { epoch: incarnation.epoch, serial: 1, tag: Tag::NONE, bytes: 16 << 30 };
     let (checkpoint, from) = (Checkpoint { layers: vec![layer], chunks: 1 }, Position(0));
-    world
-        .report(&owner, Report::Checkpointed { waited_after: None, incarnation, checkpoint, from });
+    world.report(
+        &owner,
+        Report::Checkpointed { shift: None, waited_after: None, incarnation, checkpoint, from },
+    );
     upgrade(&mut world, "new");
     deploy(&mut world, "newer", "1m");
     let refusal = world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap_err();
