@@ -47,6 +47,25 @@ The same rule judges the present moment, so a repeat finds nothing to do.
 
 Nobody can see the two commits as two, unless the hand-over fails. The program must then not stay silent, so the leader fails it again, and saves that this rollback is not to be tried again unasked. A store that is down is no refusal, and users wait for it as after a failover.
 
+## What random sequences found
+
+`controller/src/cluster/tests/sequences` plays 24 random commands against the leader and a model, with revisions that repeat code, busy programs, users who retry, due alarms, backups and changes of leader.
+In the model a command leaves a wish that is gone once it has been carried out, so a rollout that acts twice shows. Its rules for which revision is withdrawn are the leader's, written again, so it cannot show that those are the ones that users want.
+
+The first version of this design passed every case of the review, and the sequences found six faults in it, and one that 0.5.0 had too.
+
+| First seen at | Fault | Cure |
+|---|---|---|
+| Seed 19 | A revision that only repeated earlier code made that code's whole past count as withdrawn. A rewinding rollback then undid upgrades from before its target. | A hand-over also says which revision the program went to, and code that a program has had as the target or earlier is not withdrawn. |
+| Seed 38 | A program was rewound to such code, and then handed on to a target that it had never run. | The same, from the hand-over that it has returned to. An override outlasts that. |
+| Seed 89 | A program that was paused at an upgrade ran after a rewind to there, if it had that code again meanwhile. | The hand-over decides, and not whether the code differs. |
+| Seed 326 | Failed code was given the target's memory to hand its state over. It then matched an earlier revision, and was failed again. | It gets more only if it stays the same revision's. |
+| Seed 1341 | An upgrade beneath a rollback took the rollback's code away again. | A program that has a rollback's code is shielded from the rollouts beneath. |
+| Seed 1519 | A failed program that only needed its limits back was made to hand its state to nobody. | It hands back only if its code is really to go. |
+| Seed 2186, also in 0.5.0 | After a rewind over two upgrades to the same code, the refuge stayed. `rewind --before upgrade` then gave the program the wrong code. | The refuge stays only if the program's predecessor does. |
+
+One ambiguity is left. If revisions on both sides of a rollback's target have a program's code, its limits decide which it is taken to have, and new limits can change that. A revision in each program's record would settle it.
+
 ## What was not built
 
 Specs are not stored once under their digest. A hand-over names its code, and its spec is made again from a revision that has that, or read from its point.

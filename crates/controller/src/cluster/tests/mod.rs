@@ -43,6 +43,7 @@ mod rollbacks;
 mod rollouts;
 mod rollouts_together;
 mod secrets;
+mod sequences;
 mod shares;
 mod shedding;
 mod short_logs;
