@@ -10,7 +10,7 @@ use anyhow::Result;
 use crate::Cluster;
 
 /// How a successor names its format level. An anchor refuses any other at once.
-pub const FORMATS: &str = r#"{"oldest":4,"newest":4}"#;
+pub const FORMATS: &str = r#"{"oldest":5,"newest":5}"#;
 
 /// How far a successor gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

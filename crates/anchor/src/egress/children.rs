@@ -76,7 +76,7 @@ struct Directory {
 /// What becomes of a request.
 pub enum Handled {
     /// It is to be sent on this connection, as these bytes.
-    Call { wire: Wire, rewritten: Bytes, at_child: AtChild, callee: Callee },
+    Call { wire: Wire, rewritten: Bytes, at_child: AtChild, callee: Box<Callee> },
     /// This is the whole answer.
     Done(&'static [u8]),
 }
@@ -137,7 +137,7 @@ pub async fn handle(
             let rewritten = Bytes::from([&head.encode(), body].concat());
             let (wire, at_child) = connect(port, &full_name, key, opening, rewritten.len()).await?;
             let callee = Callee { name: name.to_owned(), url: location::requested(&head) };
-            return Ok(Handled::Call { wire, rewritten, at_child, callee });
+            return Ok(Handled::Call { wire, rewritten, at_child, callee: callee.into() });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;

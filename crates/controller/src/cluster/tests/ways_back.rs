@@ -58,7 +58,12 @@ fn an_upgrade_is_refused_once_the_ways_back_are_too_large_and_a_rollback_is_not(
     assert!(refusal.error.contains("ways back"), "{refusal}");
 
     world
-        .steer(Steer::Rollback(Rollback { rewind: false, keep_state: true, to: Some(2) }))
+        .steer(Steer::Rollback(Rollback {
+            rewind: false,
+            keep_state: true,
+            to: Some(2),
+            revision: None,
+        }))
         .unwrap();
     world.pass(secs(5));
     assert_eq!(world.inspect("p").module.0, "old");
