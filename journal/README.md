@@ -163,6 +163,19 @@ is written when its decision is made, so its figures are of that day. Current on
 - [A review of releases](review-of-releases.md)
 - [Every bug found](bugs/README.md)
 
+**Since 0.5.0**
+- [Which alarms have fired since a moment](alarms-since-a-moment.md)
+- [What `cp` leaves, when it is interrupted or its program goes back](copies-and-rewinds.md)
+- [Marks of logs](marks-of-logs.md)
+- [Masking secrets in traces](masking-secrets.md)
+- [Kept points that are whole in themselves](points-that-are-whole.md)
+- [What a token, a guest or a user can fill through a command](pools-and-shares.md)
+- [Three independent reviews of 0.5.0](reviews-of-0.5.0.md)
+- [State is what has changed, and it is matched by name](state-is-what-has-changed.md)
+- [What a closed request is owed](what-a-closed-request-is-owed.md)
+- [What an answer may claim](what-an-answer-may-claim.md)
+- [Which code a program should run](which-code-a-program-should-run.md)
+
 ## Replaced decisions
 
 | Entry | What no longer holds | Replaced by |

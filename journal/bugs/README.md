@@ -572,3 +572,101 @@ The independent reviews that found these were made by models.
 - [Eviction zeroed a page after an eager restore](eviction-zeroed-a-page-after-an-eager-restore.md)
 - [The overload benchmark filled its machine](the-overload-benchmark-filled-its-machine.md)
 - [A Go program died with 256 waiting sockets](go-died-with-256-waiting-sockets.md)
+
+## Since 0.5.0
+
+- [64 waiting handlers stopped all of a program's alarms](waiting-handlers-stopped-all-alarms.md)
+- [A Python build left out a folder in silence](a-python-build-left-out-a-folder.md)
+- [A burst of closed requests lost its end](a-burst-of-closed-requests-lost-its-end.md)
+- [A busy guest's request came after its timeout](a-busy-guests-request-came-after-its-timeout.md)
+- [A canary brought back an old `[lifetime]`](a-canary-brought-back-an-old-lifetime.md)
+- [A child sent two effects under its parent's key](a-child-forwarded-its-parents-key.md)
+- [A child was refused an escaped path](a-child-was-refused-an-escaped-path.md)
+- [A child's `not-sent` was passed on to its parent](a-childs-not-sent-was-passed-on.md)
+- [A child's redirect led its parent out of that child](a-childs-redirect-left-the-child.md)
+- [A closed port looked open under `tls://`](a-closed-port-looked-open-under-tls.md)
+- [A closed request vanished on an idle connection](a-closed-request-vanished-on-an-idle-connection.md)
+- [A closed upload that was answered early was cut after a minute](a-closed-upload-was-cut-after-a-minute.md)
+- [A drain's longer deadline was ignored](a-longer-drain-deadline-was-ignored.md)
+- [A dry run proposed to drop a conversation](a-dry-run-proposed-to-drop-a-conversation.md)
+- [A feed that was cut ended cleanly, because it had said `[DONE]` earlier](a-feed-ended-cleanly-after-an-earlier-done.md)
+- [A forwarded count of retries got a 424](a-forwarded-retry-count-got-a-424.md)
+- [A full child held up its parent, and the parent's users](a-full-child-held-up-its-parent.md)
+- [A guest's refusal could forge lines in a terminal](a-refusal-could-forge-lines.md)
+- [A listing of turns took gigabytes](a-listing-took-gigabytes.md)
+- [A long sleeper's user waited only two minutes of an outage](a-long-sleepers-user-waited-only-two-minutes.md)
+- [A paused anchor could outlast a program's memory of names](a-paused-anchor-outlasted-a-programs-names.md)
+- [A plain `rewind` dropped an answered request of a program that had failed under 0.4.0](a-plain-rewind-dropped-an-answered-request-of-an-old-journal.md)
+- [A plain layer of 0.3.0 could be forged on an executor's disk](a-plain-layer-could-be-forged.md)
+- [A plain rewind dropped a file that `cp` had confirmed](a-plain-rewind-dropped-a-copied-file.md)
+- [A program saw half of a file that `cp` was writing](a-program-saw-half-a-copied-file.md)
+- [A redirect after a lost attempt paid twice](a-redirect-after-a-lost-attempt-paid-twice.md)
+- [A redirect to another program's ticket stayed with the first](a-redirect-to-another-programs-ticket-stayed.md)
+- [A refused upgrade had reached the agent's own routes](a-refused-upgrade-reached-the-agents-routes.md)
+- [A repeated call undid a rewind](a-repeated-call-undid-a-rewind.md)
+- [A replay that was cut passed for new events](a-replay-that-was-cut-passed-for-new-events.md)
+- [A request was carried out after its drain had said 503](a-drains-503-was-carried-out.md)
+- [A restore could not be run again after its longest step had begun](a-restore-could-not-be-run-again.md)
+- [A restored backup went on with its rollout](a-restored-backup-went-on-with-its-rollout.md)
+- [A restored program's alarm fired before `release`](a-restored-alarm-fired-before-release.md)
+- [A resumed answer ended cleanly without its last event](a-resumed-answer-ended-without-its-last-event.md)
+- [A resumed call of MCP ended with the response to another](a-call-of-mcp-ended-with-anothers-response.md)
+- [A rewritten path reached the state handler](a-rewritten-path-reached-the-state-handler.md)
+- [A rollback kept the bad release's limits](a-rollback-kept-the-bad-releases-limits.md)
+- [A rollback of a leak went one program at a time](a-rollback-of-a-leak-went-one-at-a-time.md)
+- [A rollback ran the fatal code again](a-rollback-ran-the-fatal-code-again.md)
+- [A seal ignored what the leader knew, and programs stepped back in silence](a-seal-ignored-what-the-leader-knew.md)
+- [A second failover started a sleeper's timers again](a-second-failover-restarted-a-sleepers-timers.md)
+- [A secret URL dropped a parameter named `ticket`](a-secret-url-dropped-a-parameter-named-ticket.md)
+- [A short token went into the audit log, and a flood emptied it](a-short-token-or-a-flood-spoilt-the-audit-log.md)
+- [A snapshot of a stopped cluster got custody on other volumes and machines](a-snapshot-on-other-volumes-got-custody.md)
+- [A takeover's call paused the old code](a-takeovers-call-paused-the-old-code.md)
+- [A threaded Python program outlived its `[lifetime]`](python-threads-outlived-their-lifetime.md)
+- [A timer that had called within another turn ran again after a rewind](a-timer-within-a-turn-ran-again-unpaused.md)
+- [A user's text hung the API](a-users-text-hung-the-api.md)
+- [A waiting `fetch` gave up at its second lost socket](a-waiting-fetch-gave-up-at-its-second-socket.md)
+- [After a burst of starts, some programs had two standbys while others had none](first-heaps-waited-behind-second-ones.md)
+- [After a rewind, new requests were refused, and some then ran](a-rewind-refused-new-requests.md)
+- [An interrupted `cp` kept its file's room for good](an-interrupted-cp-kept-its-room.md)
+- [An upgrade abandoned a file's buffer, and work in a `then`](an-upgrade-abandoned-buffers-and-callbacks.md)
+- [An upgrade left out new keys and fields](an-upgrade-left-out-new-keys-and-fields.md)
+- [An upgrade matched by value and position](an-upgrade-matched-by-value-and-position.md)
+- [An upgrade parted views of one buffer, and thawed frozen objects](an-upgrade-parted-views-and-thawed-objects.md)
+- [An upgrade poured a variable into a second copy of its module](an-upgrade-ran-a-module-twice.md)
+- [An upgrade poured state into a constant](an-upgrade-poured-state-into-a-constant.md)
+- [An upgrade reset what did not begin empty](an-upgrade-reset-what-did-not-begin-empty.md)
+- [An upgrade set `performance.now()` back](an-upgrade-set-performance-now-back.md)
+- [Commands undid each other](commands-undid-each-other.md)
+- [Corners of Node's and Python's libraries](corners-of-nodes-and-pythons-libraries.md)
+- [Every TypeScript module was the main one](every-typescript-module-was-main.md)
+- [Half an event was forgotten, and a 204 then ended the answer](half-an-event-was-forgotten.md)
+- [Journal and store nodes believed a server of any role](bookies-believed-any-role.md)
+- [Model SDKs repeated a drain's 502](sdks-repeated-a-drains-502.md)
+- [One deep path in an upload took gigabytes](a-deep-path-took-gigabytes.md)
+- [One flipped bit on an executor's disk changed a running program](a-flipped-bit-changed-a-running-program.md)
+- [One team's replays shut out the others, and filled executors](one-teams-replays-shut-out-the-others.md)
+- [Programs that no section could upgrade](programs-that-no-section-could-upgrade.md)
+- [Python took every user for localhost](python-took-every-user-for-localhost.md)
+- [Raw output that had no anchor yet was dropped at a trap](raw-output-with-no-anchor-was-dropped-at-a-trap.md)
+- [Revisions' numbers stood in for code](revisions-numbers-stood-in-for-code.md)
+- [Slips in the input of secrets and tokens](secrets-and-tokens-took-slips.md)
+- [The dashboard named no revisions](the-dashboard-named-no-revisions.md)
+- [The fork that `cp` advised took a failed program's children](a-fork-for-files-took-the-children.md)
+- [The store lost a history under a green `status`](the-store-lost-a-history-under-a-green-status.md)
+- [TypeScript's `sort` reversed ties](typescripts-sort-reversed-ties.md)
+- [Under `strict`, requests that followed each other shared a turn](strict-requests-shared-a-turn.md)
+- [Ways back were gone within their day, and listed turns could not be reached](ways-back-were-gone-within-their-day.md)
+- [What a rewind left had no owner](what-a-rewind-left-had-no-owner.md)
+- [`[lifetime]` deleted a program that had alarms](lifetime-deleted-a-program-with-alarms.md)
+- [`cp` confirmed a file with a hole, after a rewind](cp-confirmed-a-file-with-a-hole.md)
+- [`cp` out replaced a device, a pipe or a link with a plain file](cp-replaced-devices-and-links.md)
+- [`drain` returned early under a new leader](a-drain-returned-early-under-a-new-leader.md)
+- [`fetch` gave a 401 for a request that had run](a-401-for-a-request-that-had-run.md)
+- [`logs --follow` skipped output after a rewind](logs-skipped-output-after-a-rewind.md)
+- [`retry` was refused though a holder had a later chain](a-retry-was-refused-beside-a-later-chain.md)
+- [`rewind --before upgrade` hid the calls from before an earlier rewind](a-second-rewind-hid-calls.md)
+- [`rewind` called a failing program running, and `trace` named the wrong revision](two-wrong-reports-of-rewind-and-trace.md)
+- [`rewind` refused a turn that an earlier one had left behind](a-turn-that-was-left-behind-could-not-be-returned-to.md)
+- [`trace` left out the newest turns during a failover, and named none as missing](trace-omitted-the-newest-turns-in-a-failover.md)
+- [`trace` showed secrets](trace-showed-secrets.md)
+- [`trace` still called kept turns lost](trace-lost-the-race-with-a-merge-twice.md)
