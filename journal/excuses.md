@@ -86,3 +86,9 @@ An independent review listed twelve checks that excused too much. The rule since
 
 **Still wide.** Damage to a program's objects excuses later revocations for damage to any of them. The lab accepts any abnormal close from an anchor that it is draining, since the same fault then kills that anchor.
 In the simulation, guests and the leader take no time, and there are no store nodes. The sleeper's test accepts sleep on a draft, and three limits on polling that were raised for 0.5.0 have not been looked at.
+
+**A second reader,** who had written none of these changes, found each of the narrowings stricter or equal. Of the tests that changed with [what an answer may claim](what-an-answer-may-claim.md), it found these looser:
+
+- The lab and the simulation accept a 502 that says that the anchor is restarting wherever they accepted that 503, and do not check that the program could have had the request.
+- Three tests of resuming users read `cause`, and no longer pin `status`. Other tests pin it.
+- A test of closed calls no longer noticed a call that was made twice. It does again.

@@ -670,3 +670,4 @@ The independent reviews that found these were made by models.
 - [`trace` left out the newest turns during a failover, and named none as missing](trace-omitted-the-newest-turns-in-a-failover.md)
 - [`trace` showed secrets](trace-showed-secrets.md)
 - [`trace` still called kept turns lost](trace-lost-the-race-with-a-merge-twice.md)
+- [Python's write, drain and close counted as giving up](a-drain-in-asyncio-counted-as-giving-up.md)

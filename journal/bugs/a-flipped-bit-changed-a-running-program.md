@@ -19,6 +19,9 @@ Each executor also scrubs its disk's copies, reports a bad one in `events`, and 
 
 **A wrong turn.** The first draft could unload a module as soon as it had been loaded, if the share was used up. Its restore still held the old template, so each further program would have loaded a copy of its own. A module now stays while anybody holds it, and for a minute after it was asked for.
 
+**Two regressions,** found by an independent review of this fix. A module was unloaded though its disk had been full when it was written, so a sleeper's wake waited out an outage of the store. And after the key file was replaced, an unloaded module was compiled again while its user waited 13.7 s.
+Both came from taking the disk's copy on trust. A module is now unloaded only while its copy is known to be sound under the present key, and is loaded again ahead of need when that ends. The scrub also writes a missing copy. The test is `a_module_is_left_to_the_disk_only_while_that_has_a_copy_under_the_present_key`.
+
 **Tests.** `no_file_that_an_executor_has_open_can_change_the_code_that_it_runs`, `machine_code_that_goes_bad_on_the_disk_after_it_was_loaded_is_reported_and_replaced`, and those in `loaded_modules.rs`. The review's script, which flips bits on a loop device, holds.
 
 **Cost.** Each module that runs on an executor takes its whole size in memory, where before only the pages in use did, and those could be dropped. The second copy on the disk is gone.

@@ -16,4 +16,4 @@ Three older tests expected the event without its line, which was the bug, and no
 
 **Cost.** A server of plain events that omits its last empty line, and sends no `[DONE]`, gets one more request. If it cannot answer that, the answer ends in an error.
 
-**What is left.** Plain events that a proxy ends cleanly between two events look whole, as they do to any client.
+**What is left.** Plain events that a proxy ends cleanly between two events look whole, as they do to any client. An independent review noted that if a proxy does so twice at the same line of an event with several, the half is completed and dispatched.

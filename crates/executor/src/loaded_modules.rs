@@ -4,7 +4,7 @@
 //! executor is asked to load every module, so those that nothing runs are kept only as far as they fit
 //! a share of the memory. The others stay on the disk, and are checked and loaded when they are needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ pub type Cell = OnceCell<Arc<dyn Template>>;
 #[derive(Default)]
 pub struct LoadedModules {
     entries: BTreeMap<ModuleHash, Entry>,
+    /// The bases whose machine code the disk has, under the present key. No others are unloaded.
+    on_disk: BTreeSet<ModuleHash>,
 }
 
 #[derive(Default)]
@@ -56,6 +58,22 @@ impl LoadedModules {
         self.entries.entry(hash.clone()).or_default().used_at = Some(now);
     }
 
+    /// A module that has lost its copy is no longer ready, and so is loaded again ahead of need.
+    pub fn handle_disk_copy(&mut self, base: &ModuleHash, is_sound: bool) {
+        if is_sound {
+            self.on_disk.insert(base.clone());
+        } else if self.on_disk.remove(base) {
+            let family = self.entries.iter_mut().filter(|(hash, _)| hash.needs(base));
+            family.for_each(|(_, entry)| entry.is_unloaded = false);
+        }
+    }
+
+    /// What was signed with the last key is of no use.
+    pub fn handle_new_key(&mut self) {
+        self.on_disk.clear();
+        self.entries.values_mut().for_each(|entry| entry.is_unloaded = false);
+    }
+
     pub fn wanted(&self) -> impl Iterator<Item = &ModuleHash> {
         self.entries.keys()
     }
@@ -78,6 +96,7 @@ impl LoadedModules {
 
     pub fn retain(&mut self, wanted: &[ModuleHash]) {
         self.entries.retain(|hash, _| wanted.contains(hash));
+        self.on_disk.retain(|hash| wanted.contains(hash));
     }
 
     /// Drops the idle modules that do not fit their share, those first that have been idle for longest.
@@ -100,6 +119,7 @@ impl LoadedModules {
         unloaded
     }
 
+    /// Those that could be loaded again from the disk.
     fn families(&self) -> Vec<Family> {
         let mut families = BTreeMap::<ModuleHash, Family>::new();
         for (hash, entry) in &self.entries {
@@ -114,6 +134,7 @@ impl LoadedModules {
                 family.members.push(hash.clone());
             }
         }
+        families.retain(|base, _| self.on_disk.contains(base));
         families.into_values().collect()
     }
 }
@@ -153,6 +174,7 @@ mod tests {
 
     fn load(modules: &mut LoadedModules, hash: &ModuleHash, has_workers: bool) {
         assert!(modules.cell(hash).set(Arc::new(Stub(has_workers))).is_ok());
+        modules.handle_disk_copy(hash, true);
     }
 
     fn hashes<const N: usize>() -> [ModuleHash; N] {
@@ -182,6 +204,23 @@ mod tests {
         modules.handle_use(&oldest, start + IDLE_AFTER * 2);
         load(&mut modules, &oldest, false);
         assert_eq!(modules.unload_idle(CAPACITY, start + IDLE_AFTER * 4), [older]);
+    }
+
+    #[test]
+    fn a_module_is_left_to_the_disk_only_while_that_has_a_copy_under_the_present_key() {
+        let (mut modules, now, [hash]) = (LoadedModules::default(), Instant::now(), hashes());
+        let losses: [fn(&mut LoadedModules, &ModuleHash); 2] =
+            [|it, hash| it.handle_disk_copy(hash, false), |it, _| it.handle_new_key()];
+        for lose_copy in losses {
+            load(&mut modules, &hash, false);
+            lose_copy(&mut modules, &hash);
+            assert_eq!(modules.unload_idle(0, now), []);
+
+            modules.handle_disk_copy(&hash, true);
+            assert_eq!(modules.unload_idle(0, now).len(), 1);
+            lose_copy(&mut modules, &hash);
+            assert!(!modules.is_ready(&hash));
+        }
     }
 
     #[test]

@@ -56,6 +56,7 @@ impl From<Error> for CodeError {
 /// The modules that this process has loaded or is loading. They outlive its boots.
 pub struct Templates {
     engine: Mutex<Engine>,
+    key: Mutex<Option<CodeKey>>,
     compiler: Arc<dyn CodeGenerator>,
     launcher: Arc<dyn Launcher>,
     /// Machine code is kept here, so that a restart need not download it.
@@ -70,7 +71,8 @@ impl Templates {
         launcher: Arc<dyn Launcher>,
         dir: Option<PathBuf>,
     ) -> Self {
-        Self { engine: Mutex::new(engine), compiler, launcher, dir, loaded: Mutex::default() }
+        let (key, loaded) = Default::default();
+        Self { engine: Mutex::new(engine), key, compiler, launcher, dir, loaded }
     }
 
     fn path(&self, hash: &ModuleHash) -> Option<PathBuf> {
@@ -95,13 +97,16 @@ impl Templates {
 
     /// Nothing if there is no copy on disk.
     fn read_from_disk(&self, hash: &ModuleHash) -> Option<Result<Artifact, CodeError>> {
-        Some(self.verify(hash, fs::read(self.path(hash)?).ok()?.into()))
+        let read = fs::read(self.path(hash)?).ok().map(|it| self.verify(hash, it.into()));
+        self.loaded.lock().handle_disk_copy(hash, matches!(read, Some(Ok(_))));
+        read
     }
 
-    /// A disk that is full or broken costs only a download after a restart.
+    /// A disk that is full or broken costs only memory, and a download after a restart.
     fn verify_and_keep(&self, hash: &ModuleHash, bytes: Bytes) -> Result<Artifact, CodeError> {
         let artifact = self.verify(hash, bytes)?;
-        self.path(hash).inspect(|path| _ = replace(path, artifact.bytes()));
+        let is_kept = self.path(hash).is_some_and(|path| replace(&path, artifact.bytes()).is_ok());
+        self.loaded.lock().handle_disk_copy(hash, is_kept);
         Ok(artifact)
     }
 
@@ -140,7 +145,10 @@ impl Modules {
     /// From now on, loads only machine code that was signed with `key`.
     pub fn trust(&self, key: CodeKey) {
         let mut engine = self.templates.engine.lock();
-        *engine = engine.with_key(key);
+        *engine = engine.with_key(key.clone());
+        if self.templates.key.lock().replace(key.clone()) != Some(key) {
+            self.templates.loaded.lock().handle_new_key();
+        }
     }
 
     /// Those that a worker can be started for with no help from the store.
@@ -188,10 +196,13 @@ impl Modules {
         }
     }
 
-    /// Reports this disk's copy of the machine code and replaces it, if it is damaged. Returns its size.
+    /// Replaces this disk's copy of the machine code if it is missing or damaged. Returns its size.
     pub async fn scrub(&self, hash: &ModuleHash) -> usize {
+        if self.templates.dir.is_none() || hash.base().is_some() {
+            return 0;
+        }
         let artifact = match self.blocking(hash, Templates::read_from_disk).await {
-            Some(Err(CodeError::Unusable(_))) => self.find_artifact(hash).await.ok(),
+            None | Some(Err(CodeError::Unusable(_))) => self.find_artifact(hash).await.ok(),
             read => read.and_then(Result::ok),
         };
         artifact.map_or(0, |it| it.bytes().len())

@@ -102,7 +102,7 @@ impl Dissection {
                 lines.put_slice(&memory[page as usize * PAGE_BYTES + line * 64..][..64]);
             }
         }
-        Self { version: self.version - 1, words: lines, ..self }
+        Self { version: driftwood_protocol::FormatLevel::V3.version(), words: lines, ..self }
     }
 }
 

@@ -5,6 +5,8 @@
 //! running the guest or even having it in memory. The guest cannot observe how often a call was
 //! attempted.
 
+use std::collections::BTreeSet;
+
 use super::{Error, Host, Instant, SocketId};
 use crate::format::{convert, stored};
 
@@ -40,6 +42,10 @@ pub(crate) struct Wait {
     pub demands: Demands,
     /// Whether a call has blocked that waited for users.
     has_listened: bool,
+    /// The connections for which this attempt has polled in the middle of a request, to write the rest.
+    flushing: BTreeSet<SocketId>,
+    /// Those for which an earlier call has.
+    flushed: BTreeSet<SocketId>,
 }
 
 /// The inputs that a guest has waited for, for an embedder that supplies them only on demand.
@@ -55,6 +61,7 @@ impl Wait {
     pub fn begin_attempt(&mut self) {
         self.blocked = false;
         self.interests.clear();
+        self.flushing.clear();
         self.deadline = None;
         self.timeout_ns = None;
     }
@@ -120,6 +127,24 @@ impl Host {
             || self.wait.interests.iter().any(|&interest| self.is_ready(interest))
     }
 
+    pub fn handle_poll_for_room(&mut self, socket: SocketId) {
+        if self.net.holds_request(socket) {
+            self.wait.flushing.insert(socket);
+        }
+    }
+
+    /// An event loop that has written the end of a large request goes round once more before it resumes the
+    /// writer. That round is no look for the answer. Call this only when an attempt has finished.
+    pub fn excuse_round_after_flush(&mut self) {
+        let Wait { interests, flushing, flushed, .. } = &mut self.wait;
+        if flushed.is_empty() && flushing.is_empty() {
+            return;
+        }
+        flushed.retain(|socket| self.net.holds_request(*socket));
+        interests.retain(|it| !matches!(it, Interest::Read(socket) if flushed.remove(socket)));
+        flushed.append(flushing);
+    }
+
     /// A connection on which the last attempt is the first to find no answer since its last request.
     pub fn newly_awaited(&self) -> Option<SocketId> {
         self.wait.interests.iter().find_map(|interest| match *interest {
@@ -145,5 +170,5 @@ impl Host {
 }
 
 convert!(struct Wait as stored::Wait { since } without {
-    blocked, interests, deadline, timeout_ns, demands, has_listened
+    blocked, interests, deadline, timeout_ns, demands, has_listened, flushing, flushed
 });

@@ -77,6 +77,9 @@ impl Call<'_> {
             // That includes what has been closed.
             _ => return true,
         };
+        if let Interest::Write(socket) = interest {
+            self.host.handle_poll_for_room(socket);
+        }
         self.host.poll(interest)
     }
 }

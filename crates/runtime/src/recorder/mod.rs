@@ -241,6 +241,7 @@ impl Recorder {
         state.host.add_to_digest(import.id);
         state.host.finish_call();
         (state.calls, state.steps) = (state.calls + 1, steps);
+        state.host.excuse_round_after_flush();
         self.note_awaited();
         self.apply_due();
         Attempt::Finished(result)

@@ -240,7 +240,7 @@ fn deliver(guest: &mut ScriptedGuest) -> Option<String> {
 
 #[test]
 fn a_guest_that_is_far_ahead_of_its_child_blocks_and_loses_no_call() {
-    let (guest, mut keys) = (&mut parent(Disruption::Nothing), BTreeSet::new());
+    let (guest, mut keys) = (&mut parent(Disruption::Nothing), Vec::new());
     for written in 0..4_000 {
         let fd = guest.connect(KIDS).unwrap();
         if written >= 1_024 {
@@ -255,6 +255,7 @@ fn a_guest_that_is_far_ahead_of_its_child_blocks_and_loses_no_call() {
     guest.peers.pop_last();
     keys.extend(std::iter::from_fn(|| deliver(guest)));
     assert_eq!((keys.len(), log(guest)), (4_000, String::new()));
+    assert_eq!(BTreeSet::from_iter(keys).len(), 4_000, "a call was made twice");
 }
 
 #[test]

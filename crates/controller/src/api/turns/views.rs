@@ -72,12 +72,14 @@ pub fn turn(entry: Entry, transcript: Transcript, mask: &Mask) -> TracedTurn {
     TracedTurn { said, incomplete: turn.incomplete || is_cut || goes_on || lacks_any, ..turn }
 }
 
-/// That is an answer which is a compressed file, and the rest of a body whose head came in an earlier turn.
+/// That is a compressed file, wherever the program passes it on, and the rest of a body whose head came in an earlier turn.
 fn withhold_what_may_be_compressed(messages: &mut [Message], exchanges: &mut [Exchange]) {
-    let is_file = |it: &&mut Content| COMPRESSED.iter().any(|start| it.body.starts_with(start));
-    let files = exchanges.iter_mut().map(|it| &mut it.response).filter(is_file);
+    let is_file = |it: &Content| COMPRESSED.iter().any(|start| it.body.starts_with(start));
+    let both = exchanges.iter_mut().flat_map(|it| [&mut it.request, &mut it.response]);
+    let files = both.filter(|it| is_file(it));
     let is_rest = |it: &&mut Message| {
-        it.content.cut.at_start || it.kind == MessageKind::Http && it.content.head.is_empty()
+        let is_headless = it.kind == MessageKind::Http && it.content.head.is_empty();
+        it.content.cut.at_start || is_headless || is_file(&it.content)
     };
     for content in files.chain(messages.iter_mut().filter(is_rest).map(|it| &mut it.content)) {
         // A character may be cut at either end.
@@ -159,5 +161,20 @@ fn listed(entry: Entry, mut exchanges: BTreeMap<u64, Exchange>, mask: &Mask) -> 
         left_behind: entry.is_left_behind,
         said: None,
         calls: calls.collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compressed_file_is_withheld_also_where_the_program_passes_it_on() {
+        let (head, body) = ("HTTP/1.1 200 OK\r\n\r\n".into(), b"\x1f\x8b\x08\0\xff\xfe!".into());
+        let content = Content { head, body, ..Content::default() };
+        let mut output =
+            [Message { is_input: false, connection: 1, kind: MessageKind::Http, content }];
+        withhold_what_may_be_compressed(&mut output, &mut []);
+        assert!(output[0].content.is_withheld && output[0].content.body.is_empty());
     }
 }

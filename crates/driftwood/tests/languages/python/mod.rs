@@ -3,6 +3,7 @@
 mod cxx;
 mod dials;
 mod differential;
+mod flushing;
 mod idleness;
 mod libraries;
 mod sqlite;

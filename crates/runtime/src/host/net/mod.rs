@@ -95,6 +95,11 @@ impl Net {
         self.unawaited.contains(&socket)
     }
 
+    /// Whether it has any of a request that is being written, or has not been answered.
+    pub(super) fn holds_request(&self, socket: SocketId) -> bool {
+        matches!(self.sockets.get(&socket), Some(Socket::Http(it)) if it.held_bytes() > 0)
+    }
+
     /// The guest has looked for its answer.
     pub(super) fn handle_wait(&mut self, socket: SocketId) {
         self.unawaited.remove(&socket);
