@@ -671,3 +671,5 @@ The independent reviews that found these were made by models.
 - [`trace` showed secrets](trace-showed-secrets.md)
 - [`trace` still called kept turns lost](trace-lost-the-race-with-a-merge-twice.md)
 - [Python's write, drain and close counted as giving up](a-drain-in-asyncio-counted-as-giving-up.md)
+- [`rm` of a rewound program hung](rm-hung-on-a-sleeping-left-fork.md)
+- [An upgrade broke a `cp` that was under way, and its room was lost](an-upgrade-broke-a-cp-that-was-under-way.md)

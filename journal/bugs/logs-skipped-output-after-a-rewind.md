@@ -11,3 +11,5 @@
 **Test.** `following_a_log_shows_what_is_printed_after_a_rewind`.
 
 **Cost.** What was printed before the moment is shown twice, because the leader does not know the moment's offset.
+
+**The first fix had a race,** which its test met in the first full run. The rewind was read before the log, and a reading could then wait through a rewind until the program's end, so the follower stopped with nothing. The rewind is now read before and after, and the log again if they differ.

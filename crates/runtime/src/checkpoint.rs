@@ -77,7 +77,9 @@ pub(crate) fn decode(
     };
     let found = Owner::load(checkpoint.owner)?;
     if predecessor == Some(&found.uid) {
-        return Ok(Decoded { guest: None, state: State::load(checkpoint.state)?, idle: None });
+        let mut state = State::load(checkpoint.state)?;
+        state.host.inherit_from_addendum(addendum)?;
+        return Ok(Decoded { guest: None, state, idle: None });
     }
     if found != *owner {
         return Err(Fault::Corrupt(format!(

@@ -32,24 +32,33 @@ pub async fn logs(
     Query(which): Query<Which>,
     Query(LogsQuery { from, timestamps }): Query<LogsQuery>,
 ) -> Result<Response, Refusal> {
-    // It is read first, so that a rewind in between shows in the next answer.
-    let own_name = name.clone();
-    let rewind = api.handle.read(move |it| it.rewind_digest_of(&own_name)).await?;
-    let (excerpt, has_ended) =
-        match api.handle.command(which.only(Command::ReadConsole(name.clone(), from))).await? {
-            Answer::ConsoleStored(id, uid) => {
-                let stored = stored_console::read(&api.stores.store, id, &uid).await;
-                let stored = stored.map_err(store_refusal)?.ok_or_else(|| lost(&name))?;
-                (stored.excerpt.since(from), true)
-            }
-            Answer::ConsoleStoredIfAny(id, uid) => {
-                let stored = stored_console::read(&api.stores.store, id, &uid).await;
-                let stored = stored.map_err(store_refusal)?;
-                (stored.map_or(Excerpt::empty(from), |it| it.excerpt.since(from)), true)
-            }
-            Answer::Console(excerpt) if !excerpt.bytes.is_empty() => (excerpt, false),
-            _ => (Excerpt::empty(from), false),
-        };
+    let last_rewind = || {
+        let name = name.clone();
+        api.handle.read(move |it| it.rewind_digest_of(&name))
+    };
+    // A reading may wait through a rewind, and its offsets are then of another log.
+    let (answer, rewind) = loop {
+        let rewind = last_rewind().await?;
+        let read = which.only(Command::ReadConsole(name.clone(), from));
+        let answer = api.handle.command(read).await?;
+        if last_rewind().await? == rewind {
+            break (answer, rewind);
+        }
+    };
+    let (excerpt, has_ended) = match answer {
+        Answer::ConsoleStored(id, uid) => {
+            let stored = stored_console::read(&api.stores.store, id, &uid).await;
+            let stored = stored.map_err(store_refusal)?.ok_or_else(|| lost(&name))?;
+            (stored.excerpt.since(from), true)
+        }
+        Answer::ConsoleStoredIfAny(id, uid) => {
+            let stored = stored_console::read(&api.stores.store, id, &uid).await;
+            let stored = stored.map_err(store_refusal)?;
+            (stored.map_or(Excerpt::empty(from), |it| it.excerpt.since(from)), true)
+        }
+        Answer::Console(excerpt) if !excerpt.bytes.is_empty() => (excerpt, false),
+        _ => (Excerpt::empty(from), false),
+    };
     let headers = [
         (OFFSET_HEADER, excerpt.from.max(from).to_string()),
         (END_HEADER, excerpt.end().max(from).to_string()),

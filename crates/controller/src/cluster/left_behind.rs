@@ -119,7 +119,7 @@ impl Cluster {
                 self.audit.wait(Subject::Program(parent.id), Wait::Pin(id), self.now);
             }
             match fork.record.left_by {
-                Some(program) if self.surviving(program).is_ok() => {}
+                Some(program) if self.surviving(program).is_ok_and(|it| !it.removed) => {}
                 Some(_) => self.remove_left(id),
                 None => self.adopt_left(id),
             }

@@ -55,8 +55,8 @@ fn a_failed_program_is_rewound_at_its_own_url_and_uses_no_key_again() -> Result<
         let history = &json_of(&cluster, &["inspect", kept])?["history"];
         Ok(history["latest"]["parent"]["spans"] == json!([]))
     })?;
-    let replayed = cluster.cli(&["replay", kept]).unwrap_or_else(|why| why.to_string());
-    assert!(replayed.contains("panic: poisoned"), "{replayed}");
+    // A fork's replay prints nothing of its parent's past, but fails if it cannot read that.
+    cluster.cli(&["replay", kept])?;
     wait::until("a green status", || Ok(json_of(&cluster, &["status"])?["problems"] == json!([])))
 }
 

@@ -367,6 +367,11 @@ impl Host {
         }
     }
 
+    /// Of a predecessor's, new code needs only what belongs to its files.
+    pub fn inherit_from_addendum(&mut self, addendum: stored::Addendum) -> Result<(), Malformed> {
+        self.fs.load_partial_files(addendum.partial_files)
+    }
+
     /// Call it after [`Self::load_appendix`].
     pub fn load_addendum(&mut self, addendum: stored::Addendum) -> Result<(), Malformed> {
         let stored::Addendum {

@@ -60,6 +60,16 @@ fn it_is_removed_with_its_program_though_level_4_has_not_named_that() {
 }
 
 #[test]
+fn it_is_ended_also_while_its_programs_removal_is_not_saved_yet() {
+    let (mut world, _) = rewound(false);
+    let [program, left] = ["p", LEFT].map(|name| world.inspect(name).program.id);
+    world.cluster.fleet.change(program, |it| it.removed = true);
+    world.cluster.forks.check_later(left);
+    world.cluster.check_left_forks();
+    assert!(record(&world).stopping || record(&world).outcome.is_some());
+}
+
+#[test]
 fn the_next_leader_removes_it_if_only_its_programs_removal_was_saved() {
     let (mut world, _) = rewound(false);
     world.command(Command::Stop("p".into())).unwrap();
