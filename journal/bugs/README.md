@@ -673,3 +673,11 @@ The independent reviews that found these were made by models.
 - [Python's write, drain and close counted as giving up](a-drain-in-asyncio-counted-as-giving-up.md)
 - [`rm` of a rewound program hung](rm-hung-on-a-sleeping-left-fork.md)
 - [An upgrade broke a `cp` that was under way, and its room was lost](an-upgrade-broke-a-cp-that-was-under-way.md)
+- [A kept dict lost the keys that were made at the start](a-kept-dict-lost-the-keys-of-its-start.md)
+- [A removed key came back from a file](a-removed-key-came-back-from-a-file.md)
+- [A large table with a removed key could not be upgraded](a-large-table-with-a-removed-key-was-refused.md)
+- [Keys moved from one item of a kept list to another](keys-moved-between-the-items-of-a-list.md)
+- [A dry run proposed to drop a server that held the conversation](a-dry-run-dropped-what-was-stored-on-a-server.md)
+- [The copy at the start ended two kinds of program](the-copy-at-the-start-ended-programs.md)
+- [An upgrade resets Express's `app.locals`](an-upgrade-resets-express-locals.md)
+- [A sum that began as `0` is refused in its first upgrade from 0.5.0](a-sum-that-began-as-0-is-refused-from-0.5.0.md)

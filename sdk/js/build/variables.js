@@ -41,9 +41,9 @@ export const ownVariables = (main) => ({
       const loader = extname(path).replace(/^\.[cm]?/, "");
       const module = moduleOf(from(path), from(realpathSync(main)));
       // If it cannot be read, the bundler will say why. Should that succeed, upgrades are refused.
-      const { names, text } = await describe(source, loader, module, path).catch((error) => ({ names: JSON.stringify(error.message.split("\n")[0]), text: source }));
+      const { names, words, text } = await describe(source, loader, module, path).catch((error) => ({ names: JSON.stringify(error.message.split("\n")[0]), words: "{}", text: source }));
       // It comes first, since a top level may never end, and adds no line, so stacks still match the file.
-      return { contents: `__driftwood.declare(${JSON.stringify(module)}, ${source.includes("/.driftwood/")}, ${names});${module ? "" : mainFileIn(source)}${text}`, loader };
+      return { contents: `__driftwood.declare(${JSON.stringify(module)}, ${source.includes("/.driftwood/")}, ${names}, ${words});${module ? "" : mainFileIn(source)}${text}`, loader };
     });
   },
 });
@@ -96,7 +96,26 @@ async function describe(source, loader, module, path) {
     entries.push(declaration("default", "__ownDefault", { kind: "const", isLiteral: isLiteral(exported) }));
     text += `\nimport __ownDefault from ${JSON.stringify(`./${basename(path)}`)};`;
   }
-  return { names: `[${entries.join(", ")}]`, text };
+  return { names: `[${entries.join(", ")}]`, words: wordsIn(tree), text };
+}
+
+/** The text of the file's part of guest/carry/names.js's `words`. @param {Node} tree */
+function wordsIn(tree) {
+  const [all, outside] = [[...nodesIn(tree, () => true)], [...nodesIn(tree, (it) => !/Function/.test(it.type))]];
+  /** @type {(nodes: Node[]) => unknown[]} */
+  const literals = (nodes) => nodes.filter((it) => it?.type === "Literal").map((it) => it.value);
+  /** @type {(nodes: Node[]) => Node[]} */
+  const targets = (nodes) => nodes.filter((it) => it.type === "AssignmentExpression" && it.left.property && !it.left.computed).map((it) => it.left);
+  /** @type {(values: unknown[]) => string[]} */
+  const short = (values) => [...new Set(values.filter((it) => /^(string|number)$/.test(typeof it)).map(String))].filter((it) => it.length <= 200);
+  const properties = all.flatMap((it) => (it.type === "ObjectExpression" ? it.properties : []));
+  const pairs = all.flatMap((it) => (it.callee?.name === "Map" ? (it.arguments[0]?.elements ?? []) : []));
+  const keys = [...properties.map((it) => (it.computed ? undefined : it.key?.name)), ...literals([...properties.map((it) => it.key), ...pairs.map((it) => it?.elements?.[0])])];
+  const declared = new Set(short([...keys, ...literals(outside).filter((it) => typeof it === "string"), ...targets(outside).map((it) => it.property.name)]));
+  const mentioned = short([...literals(all), ...targets(all).map((it) => it.property.name)]).filter((it) => !declared.has(it));
+  const assigned = short(targets(all).filter((it) => it.object.type !== "ThisExpression").map((it) => it.property.name));
+  // It must add no line.
+  return JSON.stringify({ declared: [...declared], mentioned, assigned }).replace(/[\u2028\u2029]/g, (it) => `\\u${it.charCodeAt(0).toString(16)}`);
 }
 
 /** @param {string} name @param {string} place How the code reaches it. @param {Node} facts */

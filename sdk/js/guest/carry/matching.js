@@ -2,7 +2,7 @@
 //
 // That code has started, and may have given its empty array to anything. So its own objects stand for the carried ones.
 
-import { isObject } from "./names.js";
+import { isDeclared, isObject, keyOf, words } from "./names.js";
 import { CannotCarry, describe, familyOf, fieldsOf, isView, kindOf, Packer, typeOf, whyNot } from "./packing.js";
 import { insideOf, namedIn, stepOfKey } from "./start.js";
 
@@ -21,6 +21,7 @@ import { insideOf, namedIn, stepOfKey } from "./start.js";
  * @property {boolean} [isConstant] Nothing else can be put there.
  * @property {boolean} [isHeld] `own` is part of an object that stays as it is.
  * @property {boolean} [isInArray]
+ * @property {boolean} [mayBeAnother] It is in an array, and nothing shows that the new code's item in that position is the same one.
  */
 
 const THEIRS = "the code that takes it";
@@ -182,6 +183,13 @@ export class Matching {
     return areItemsAlike && members.every(([key, it]) => !Object.hasOwn(own, key) || isAlike(it, own[key]));
   }
 
+  /** By the scalars that have not changed since the start, such as a name. @param {Match} it */
+  #isSameItem({ packed, own, origin }) {
+    const ours = insideOf(own).places;
+    const scalars = [...placesIn(this.#entries[indexOf(packed)])].filter(([step, held]) => !Array.isArray(held) && ours.has(step) && this.#origins[origin?.places?.[step]]?.isSame);
+    return scalars.length > 0 && scalars.every(([step, held]) => held === ours.get(step));
+  }
+
   /** @param {Match} it */
   #matchMembers(it) {
     const [index, { own, origin }] = [indexOf(it.packed), it];
@@ -191,31 +199,42 @@ export class Matching {
     met.add(own);
     for (const [at, item] of Array.isArray(own) && own.length === origin?.items?.length ? origin.items.entries() : []) {
       const inner = { packed: item?.[0], own: own[at], origin: this.#origins[item?.[1]], variable: it.variable, path: `${it.path}[${at}]`, isInArray: true };
-      if (item && this.#typeOf(inner.packed) === typeOf(inner.own, this.#names)) this.#later[1].push(inner);
+      if (item && this.#typeOf(inner.packed) === typeOf(inner.own, this.#names)) this.#later[1].push({ ...inner, mayBeAnother: it.mayBeAnother || (own.length > 1 && !this.#isSameItem(inner)) });
     }
     const [ours, atFirst] = [insideOf(own).places, origin?.places ?? {}];
     if (ours.size === 0 && Object.keys(atFirst).length === 0) return;
     const theirs = placesIn(this.#entries[index]);
     const changes = this.changes.get(index) ?? this.changes.set(index, new Map()).get(index);
     const oldFields = this.#oldFields[kind];
-    const added = [...ours.keys()].filter((step) => !theirs.has(step) && !(origin?.places ? step in atFirst : oldFields?.includes(step.slice(1))));
-    for (const step of Object.keys(atFirst).filter((step) => !ours.has(step) && !fieldsOf(Object.getPrototypeOf(own), this.#names)?.[step.slice(1)])) {
+    const [prototype, dataKeys] = [Object.getPrototypeOf(own), new Set(origin?.dataKeys)];
+    // An imported file of JSON spells out all its keys.
+    const isSpelled = (/** @type {string} */ step) => isDeclared(prototype, step) || this.#names.all.get(it.variable)?.isData;
+    /** @type {(step: string, from: any) => void} */
+    const change = (step, from) => {
+      if (it.mayBeAnother && (from || theirs.has(step)) && !fieldsOf(prototype, this.#names)?.[step.slice(1)]) {
+        throw new CannotCarry(`differs from ${THEIRS} in \`${it.path}${step}\`, and that may be another item there; begin the array with the same items in the same order`);
+      }
+      changes.set(step, from);
+    };
+    const unknown = [...ours.keys()].filter((step) => !theirs.has(step) && !(origin?.places ? step in atFirst : oldFields?.includes(step.slice(1))));
+    const added = unknown.filter((step) => isSpelled(step) || words.mentioned.has(keyOf(step)));
+    for (const step of Object.keys(atFirst).filter((step) => !ours.has(step) && !dataKeys.has(step) && !fieldsOf(prototype, this.#names)?.[step.slice(1)])) {
       if (!theirs.has(step) && added.length > 0) throw new CannotCarry(`has had \`${it.path}${step}\` removed, which \`${it.path}${added[0]}\` may be in ${THEIRS}`);
-      if (!theirs.has(step) || this.#origins[atFirst[step]].isSame) changes.set(step, null);
+      if (!theirs.has(step) || this.#origins[atFirst[step]].isSame) change(step, null);
       else if (added.length > 0 || !this.#isReversed) {
         throw new CannotCarry(`has \`${it.path}${step}\`, which ${THEIRS} lacks; to leave it behind, keep the other parts of \`${it.path}\` and drop the rest`);
       }
     }
     for (const step of added) {
       const remedy = `add it in a later release, or keep the parts of \`${it.path}\` and drop the rest`;
-      if (!origin?.places && !oldFields) throw new CannotCarry(`lacks \`${it.path}${step}\`, and its code cannot tell whether that is new or has been removed; ${remedy}`);
-      changes.set(step, own);
+      if (!isSpelled(step) || (!origin?.places && !oldFields)) throw new CannotCarry(`lacks \`${it.path}${step}\`, and its code cannot tell whether that is new or has been removed; ${remedy}`);
+      change(step, own);
     }
     const isConstant = this.owns[index] === own && Object.isFrozen(own);
     for (const [step, held] of [...ours].filter(([step]) => theirs.has(step))) {
       const inner = { ...it, packed: theirs.get(step), own: held, origin: this.#origins[atFirst[step]], path: it.path + step, isConstant: isConstant && step[0] === "." };
       const isNoState = inner.origin?.isSame && indexOf(inner.packed) === undefined;
-      if (isNoState && this.#typeOf(inner.packed) !== typeOf(held, this.#names)) changes.set(step, own);
+      if (isNoState && this.#typeOf(inner.packed) !== typeOf(held, this.#names) && isSpelled(step)) change(step, own);
       else this.#match(inner);
     }
   }

@@ -15,8 +15,23 @@ const modules = [];
 /** Whether the program's own server has routes for the hand-over. */
 export let servesState = false;
 
-/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | string} declarations */
-__driftwood.declare = (module, hasRoutes, declarations) => {
+/**
+ * What the project's text spells out. Any other key is data, such as an id or a row of a file.
+ * `declared` has the keys of literals and any text outside functions, and `mentioned` the text in functions, which may run at the start or only later.
+ * `assigned` has the properties that are assigned to anything but `this`.
+ * @type {Record<string, Set<string>>}
+ */
+export const words = { declared: new Set(), mentioned: new Set(), assigned: new Set() };
+
+/** @param {string} step Such as `.name` or `["key"]`. */
+export const keyOf = (step) => (step[0] === "." ? step.slice(1) : String(JSON.parse(step)[0]));
+
+/** The properties of anything but a plain object are its class's. @param {unknown} prototype @param {string} step */
+export const isDeclared = (prototype, step) => (step[0] === "." && prototype !== null && prototype !== Object.prototype) || words.declared.has(keyOf(step));
+
+/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | string} declarations @param {Record<string, string[]>} spelled */
+__driftwood.declare = (module, hasRoutes, declarations, spelled = {}) => {
+  for (const kind of Object.keys(spelled)) for (const word of spelled[kind]) words[kind].add(word);
   modules.push([module, declarations]);
   servesState ||= hasRoutes;
 };
@@ -116,5 +131,6 @@ export class Names {
 export function isFixed(value, seen) {
   if (!isObject(value) || value instanceof RegExp || value instanceof URL || seen.has(value)) return true;
   const isPlain = [Object.prototype, Array.prototype, null].includes(Object.getPrototypeOf(value));
-  return isPlain && Object.isFrozen(value) && Object.values(value).every((it) => isFixed(it, seen.add(value)));
+  // No getter may run, since the program has not asked for it.
+  return isPlain && Object.isFrozen(value) && Object.values(Object.getOwnPropertyDescriptors(value)).every((it) => "value" in it && isFixed(it.value, seen.add(value)));
 }

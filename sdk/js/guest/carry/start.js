@@ -2,7 +2,7 @@
 //
 // The start ends when the program first listens or connects, since until then nobody has told it anything.
 
-import { isObject, Names } from "./names.js";
+import { isDeclared, isObject, Names } from "./names.js";
 import { membersOf, typeOf } from "./packing.js";
 import { isStateless } from "./stateless.js";
 
@@ -15,6 +15,7 @@ import { isStateless } from "./stateless.js";
  * @property {boolean} [isShared] The first object had other holders.
  * @property {number} [lock]
  * @property {Record<string, number>} [places] By step.
+ * @property {string[]} [dataKeys] Those of `places` that the old code's text does not spell out.
  * @property {([any, number] | null)[]} [items] An array's first items that are still in it.
  */
 
@@ -250,6 +251,7 @@ export class Origins {
     if (!first.places) return made.get(value);
     const now = first.places.size > 0 && isObject(value) ? insideOf(value).places : new Map();
     origin.places = Object.fromEntries([...first.places].map(([step, it]) => [step, this.add(it, now.has(step) ? now.get(step) : UNKNOWN)]));
+    origin.dataKeys = [...first.places.keys()].filter((it) => !isDeclared(first.prototype, it));
     if (Array.isArray(value) && first.prototype === Array.prototype && first.rest.some((it) => it instanceof First)) {
       const byFirst = new Map(value.filter(isObject).map((it) => [copies.get(it), it]));
       origin.items = first.rest.map((it) => (it instanceof First && byFirst.has(it) ? [this.#pack(byFirst.get(it)), this.add(it, byFirst.get(it))] : null));

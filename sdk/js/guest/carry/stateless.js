@@ -1,5 +1,7 @@
 // The kinds of object that are known to hold no state, so that the new code's own are as good.
 
+import { words } from "./names.js";
+
 /** By the methods of their classes, since packages have their own for most. */
 const KINDS = {
   abortController: ["abort", "signal"],
@@ -18,6 +20,7 @@ const KINDS = {
 };
 
 const SOCKETS_OWN = /^(_.*|binaryType|extensions|protocol|readyState|url)$/;
+const SETTINGS = /^(_.*|timeout|.*Timeout|max[A-Z].*)$/;
 
 /** @type {Map<object, boolean>} */
 const known = new Map([[null, false]]);
@@ -29,9 +32,12 @@ export function isStateless(value) {
   return known.get(prototype) && storedOn(value).length === 0;
 }
 
-/** Programs often keep a user's state on the socket. These are its names, also for a server's sockets. @param {any} value @returns {string[]} */
+/** Programs often keep a user's state on the socket or the server. These are its names, also for a server's sockets. @param {any} value @returns {string[]} */
 export function storedOn(value) {
-  if (value.clients instanceof Set) return [...value.clients].flatMap(storedOn);
   const isData = (/** @type {[string, unknown]} */ [key, it]) => !SOCKETS_OWN.test(key) && it !== null && !/^(function|boolean|undefined)$/.test(typeof it);
-  return KINDS.webSocket.every((it) => it in value) ? Object.entries(value).filter(isData).map(([key]) => key) : [];
+  if (KINDS.webSocket.every((it) => it in value)) return Object.entries(value).filter(isData).map(([key]) => key);
+  // A model's client has a `messages` of its own, and `words` does not say whose is assigned.
+  if (KINDS.modelClient.every((it) => it in value)) return [];
+  const assigned = Object.keys(value).filter((key) => words.assigned.has(key) && !SETTINGS.test(key) && isData([key, Object.getOwnPropertyDescriptor(value, key).value]));
+  return value.clients instanceof Set ? [...assigned, ...[...value.clients].flatMap(storedOn)] : assigned;
 }

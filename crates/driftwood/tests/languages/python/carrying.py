@@ -389,6 +389,48 @@ def members_fields_and_keys_are_matched_by_name_and_type():
     stopped(409, ["`mode`", "`Status`"], code, code.replace('"open"', "Status.OPEN"), **options)
 
 
+def keys_that_are_made_at_the_start_are_data():
+    code, keep = "import uuid\ncurrent = uuid.uuid4().hex\nthreads = {current: []}", ["current", "threads"]
+    carried(code, lives="threads['work'] = [1]", keep=keep, check="assert threads == {current: [], 'work': [1]}")
+    carried(code, lives="threads[current].append(1)", keep=keep, check="assert threads == {current: [1]}")
+
+
+def a_removed_key_does_not_come_back_from_a_file():
+    with tempfile.TemporaryDirectory() as folder:
+        code = f"import json, pathlib\nFILE = pathlib.Path('{folder}/todo')\ntodo = json.loads(FILE.read_text())"
+        options = {"lives": "todo.update(pay=5, call=1); FILE.write_text(json.dumps(todo)); del todo['pay']", "keep": ["todo"]}
+        Path(folder, "todo").write_text("{}")
+        carried(code, check="assert todo == {'call': 1}", **options)
+        Path(folder, "todo").write_text("{}")
+        stopped(409, ["`todo.pay`", "cannot tell"], code + "\ndef add(): todo['pay'] = 5", **options)
+
+
+def a_large_table_is_carried_without_its_removed_key():
+    code = "stock = {f'sku{it}': 1 for it in range(6000)}"
+    carried(code, lives="del stock['sku1']", keep=["stock"], check="assert len(stock) == 5999")
+
+
+def no_key_moves_to_another_item_of_a_list():
+    ann, bob = "{'name': 'ann', 'admin': True}", "{'name': 'bob'}"
+    code, options = f"users = [{ann}, {bob}]", {"lives": "users.append(1)", "keep": ["users"]}
+    stopped(409, ["`users[0].admin`"], code, f"users = [{bob}, {ann}]", **options)
+    carried(code, code.replace("'bob'", "'bob', 'age': 3"), check="assert users[1]['age'] == 3", **options)
+
+
+def a_dry_run_does_not_drop_what_is_stored_on_a_server():
+    code = "import http.server\nserver = http.server.HTTPServer(('', 0), None, False)\nserver.timeout = 5"
+    assert proposal(code)["drop"] == ["server"]
+    code, lives = code + "\nserver.history = []", "server.history.append(1)"
+    found = proposal(code, lives=lives)
+    assert not found["drop"] and list(found["undecided"]) == ["server"], found
+    carried(code, lives=lives, keep=["server.history"], drop=["server"], check="assert server.history == [1]")
+
+
+def the_start_does_not_copy_a_large_buffer():
+    code = "import tracemalloc\nseen = bytearray(1 << 22)\ntracemalloc.start()"
+    carried(code, lives="assert tracemalloc.get_traced_memory()[1] < 1 << 21", drop=["seen"])
+
+
 def no_method_of_a_carried_object_runs_again():
     code = """
         class Failed(Exception):

@@ -300,6 +300,47 @@ const TESTS = {
     await stopped(409, ["`total`", "bigint"], code, { next: code.replace("= 3", "= 3n"), ...options });
   },
 
+  async "keys that are made at the start are data"() {
+    const [code, keep] = ["let current = String(Math.random()); const threads = new Map([[current, []]]), byId = { [current]: [] };", ["current", "threads", "byId"]];
+    await carried(code, { keep, lives: "threads.set(1, [])", check: "assert.deepEqual([[...threads.keys()], Object.keys(byId)], [[current, 1], [current]])" });
+    await carried(code, { keep, lives: "threads.get(current).push(1)", check: "assert.deepEqual([...threads], [[current, [1]]])" });
+  },
+
+  async "a removed key does not come back from a file"() {
+    const code = "const todo = JSON.parse('{}');";
+    const options = { next: code.replace("{}", '{"pay": 5}'), keep: ["todo"] };
+    await carried(code, { ...options, check: "assert.deepEqual(todo, {})" });
+    await stopped(409, ["`todo.pay`", "cannot tell"], code, { ...options, check: "todo.pay = 5" });
+  },
+
+  async "a large table is carried without its removed key"() {
+    const code = "const stock = new Map(Array.from({ length: 6000 }, (_, at) => [`sku${at}`, 1]));";
+    await carried(code, { keep: ["stock"], lives: "stock.delete('sku1')", check: "assert.equal(stock.size, 5999)" });
+  },
+
+  async "no key moves to another item of an array"() {
+    const [ann, bob] = ["{ name: 'ann', admin: true }", "{ name: 'bob' }"];
+    const [code, options] = [`const users = [${ann}, ${bob}];`, { lives: "users.push(1)", keep: ["users"] }];
+    await stopped(409, ["`users[0].admin`"], code, { ...options, next: `const users = [${bob}, ${ann}];` });
+    await carried(code, { ...options, next: code.replace("'bob'", "'bob', age: 3"), check: "assert.equal(users[1].age, 3)" });
+  },
+
+  async "a dry run does not drop what is stored on a server"() {
+    const files = { "main.ts": `import { Server } from "package"; const server: any = new Server(); server.timeout = 5;`, "node_modules/package/index.js": "export class Server { listen() {} getConnections() {} }" };
+    assert.deepEqual((await upgrade(files, { is_dry_run: true })).proposal.drop, ["server"]);
+    files["main.ts"] += "server.history = [];";
+    const lives = "server.history.push(1)";
+    assert.deepEqual((await upgrade(files, { lives, is_dry_run: true })).proposal, { keep: ["server.history"], drop: [], undecided: {} });
+    await carried(files, { lives, keep: ["server.history"], check: "assert.deepEqual(server.history, [1])" });
+    const client = { "main.ts": `import { Client } from "package"; const client = new Client(); const clear = (it) => (it.messages = []);` };
+    client["node_modules/package/index.js"] = "export class Client { messages = {}; makeRequest() {} buildRequest() {} fetchWithTimeout() {} }";
+    assert.deepEqual((await upgrade(client, { is_dry_run: true })).proposal.drop, ["client"]);
+  },
+
+  async "the start runs no getter"() {
+    await carried("const settings = Object.freeze({ get token() { process.exit(1) } });", { drop: ["settings"] });
+  },
+
   async "views share their buffer, and what is frozen stays so"() {
     const code = "const bytes = new Uint8Array(8), words = new Uint16Array(bytes.buffer, 2), memory = Object.freeze({ notes: [], n: 1 });";
     const lives = "bytes[2] = 1; const other = new Uint8Array(4); memory.notes.push(other, other.subarray(2), new DataView(other.buffer), Object.freeze([{}]), Object.seal({ a: 1 }))";

@@ -29,6 +29,7 @@ from .kinds import (
 )
 from .packing import Packer, WithoutFactory, describe
 from .rebuilding import CannotCarry
+from .spelling import is_declared, words
 from .start import Origin
 
 THEIRS = "the code that takes it"
@@ -46,6 +47,8 @@ class Match(NamedTuple):
     # `own` is part of an object that stays as it is.
     is_held: bool = False
     is_in_list: bool = False
+    # It is in a list, and nothing shows that the new code's item in that position is the same one.
+    may_be_another: bool = False
 
     @property
     def where(self) -> str:
@@ -179,7 +182,9 @@ class Pouring:
         if origin and isinstance(own, list) and len(own) == len(origin.items):
             for index, ((item, first), ours) in enumerate(zip(origin.items, contents(own), strict=True)):
                 if first and type(item) is type(ours):
-                    self._in_lists.append(Match(item, ours, first, it.variable, f"{it.path}[{index}]", is_in_list=True))
+                    inner = Match(item, ours, first, it.variable, f"{it.path}[{index}]", is_in_list=True)
+                    may_be_another = it.may_be_another or len(own) > 1 and not _is_same_item(inner)
+                    self._in_lists.append(inner._replace(may_be_another=may_be_another))
         ours, at_first = _places(own), _without_dunders(origin and origin.places or {})
         theirs = _places(carried) if ours or at_first else {}
         if type(own) is tuple and len(ours) != len(theirs):
@@ -187,7 +192,11 @@ class Pouring:
                 raise CannotCarry(f"has {len(theirs)} items{it.where}, but {len(ours)} in {THEIRS}")
             return
         added = [step for step in ours if step not in theirs and step not in at_first]
+        doubtful = [step for step in added if not is_declared(type(own), step) and step[1] in words().mentioned]
+        added = [step for step in added if is_declared(type(own), step)] + doubtful
         for step, first in () if isinstance(own, tuple) else at_first.items():
+            if origin and step in origin.data_keys:
+                continue
             if first and step in theirs and step not in ours and not _is_field(own, step):
                 self._remove(it, step, first, bool(added))
             elif added and step not in theirs and step not in ours:
@@ -195,7 +204,7 @@ class Pouring:
                     f"has had `{path_to(it.path, step)}` removed, which `{path_to(it.path, added[0])}` may be in {THEIRS}"
                 )
         for step in added:
-            if not step[0] and not (origin and origin.places is not None):
+            if step in doubtful or not step[0] and not (origin and origin.places is not None):
                 raise CannotCarry(
                     f"lacks `{path_to(it.path, step)}`, and its code cannot tell whether that is new or has been removed; "
                     f"add it in a later release, or keep the parts of `{it.path}` and drop the rest"
@@ -208,13 +217,14 @@ class Pouring:
             is_no_state = (
                 inner.origin and inner.origin.is_same and is_scalar(inner.carried) and not isinstance(own, tuple)
             )
-            if is_no_state and type(inner.carried) is not type(inner.own):
+            if is_no_state and type(inner.carried) is not type(inner.own) and is_declared(type(own), step):
                 self._give_first(it, step, inner.own)
             else:
                 self.match(inner)
 
     def _remove(self, it: Match, step: Step, first: Origin, may_be_renamed: bool) -> None:
         """The old code began with this member, and the new does not."""
+        _check_item(it, step)
         if first.is_same:
             (object.__delattr__ if step[0] else native_base(type(it.carried)).__delitem__)(it.carried, step[1])
         elif may_be_renamed or not self._is_reversed:
@@ -222,6 +232,7 @@ class Pouring:
             raise CannotCarry(f"has `{path_to(it.path, step)}`, which {THEIRS} lacks; {remedy}")
 
     def _give_first(self, it: Match, step: Step, first: Any) -> None:
+        _check_item(it, step)
         if not is_scalar(first):
             self._pairs.setdefault(id(first), (first, first))
         (object.__setattr__ if step[0] else native_base(type(it.carried)).__setitem__)(it.carried, step[1], first)
@@ -254,6 +265,23 @@ class Pouring:
                 object.__delattr__(own, name)
             rebuilding.fill(own, state)
         return [value for value, _ in staged]
+
+
+def _is_same_item(it: Match) -> bool:
+    """By the scalars that have not changed since the start, such as a name."""
+    theirs, ours, at_first = _places(it.carried), _places(it.own), it.origin and it.origin.places or {}
+    steps = [step for step, first in at_first.items() if first and first.is_same and step in theirs and step in ours]
+    alike = [start.is_original(theirs[step], ours[step]) for step in steps if is_scalar(theirs[step])]
+    return bool(alike) and all(alike)
+
+
+def _check_item(it: Match, step: Step) -> None:
+    # A class's fields are the same for all its instances.
+    if it.may_be_another and not _is_field(it.own, step):
+        raise CannotCarry(
+            f"differs from {THEIRS} in `{path_to(it.path, step)}`, and that may be another item there; "
+            "begin the list with the same items in the same order"
+        )
 
 
 def _fits(it: Match) -> bool:

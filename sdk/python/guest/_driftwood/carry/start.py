@@ -23,6 +23,7 @@ from .kinds import (
     type_name,
 )
 from .source import is_own, own_namespaces
+from .spelling import is_declared
 from .stateless import is_stateless, test_for
 
 # What lies beyond these is not copied, and so cannot be shown to be unchanged.
@@ -51,6 +52,8 @@ class Origin(NamedTuple):
     places: "dict[Step, Origin | None] | None"
     # A list's first items, each with its object if that is still in the list.
     items: "list[tuple[Any, Origin | None]]"
+    # Those of `places` that the old code's text does not spell out.
+    data_keys: frozenset[Step] = frozenset()
 
 
 class First:
@@ -126,7 +129,7 @@ class _Copier:
             if library_depth > LIBRARY_DEPTH_MAX or self._library_objects_left < 0:
                 return
         try:
-            if depth > DEPTH_MAX or first.type in (dict, list, set, tuple) and len(value) > self._members_left:
+            if depth > DEPTH_MAX or first.type in (dict, list, set, tuple, bytearray) and len(value) > self._members_left:
                 return
             found = _members(value)
         except Exception:
@@ -243,6 +246,7 @@ def origin_of(first: Any, value: object, made: dict[tuple[int, int], Origin]) ->
         return made[id(first), id(value)]
     is_same = Comparison(set()).is_same(first, value)
     origin = Origin(type_name(first.type), is_moved, first.is_shared, is_same, None if first.places is None else {}, [])
+    origin = origin._replace(data_keys=frozenset(it for it in first.places or () if not is_declared(first.type, it)))
     made[id(first), id(value)] = origin
     now = members(value)[0] if first.places and is_open(value) and not is_code(value) else {}
     if first.places and origin.places is not None:

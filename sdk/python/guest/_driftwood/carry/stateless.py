@@ -4,6 +4,10 @@ import io
 from collections.abc import Callable
 from typing import Any
 
+from .fields import fields_of
+from .kinds import attributes, is_code
+from .spelling import words
+
 Test = Callable[[Any], bool]
 
 
@@ -70,9 +74,16 @@ def test_for(cls: type) -> Test | None:
 
 
 def is_stateless(value: object) -> bool:
-    """Whatever the project has stored on such an object is start.py's business."""
+    """What a subclass of the project's has added is the caller's business."""
     test = test_for(type(value))
     try:
-        return test is not None and test(value)
+        return test is not None and test(value) and not _has_stored_data(value)
     except Exception:
         return False
+
+
+def _has_stored_data(value: object) -> bool:
+    """As after `server.history = []`. What its class has by that name is a setting."""
+    cls = type(value)
+    added = [name for name, it in attributes(value).items() if not hasattr(cls, name) and not is_code(it)]
+    return any(name in words().assigned and name not in fields_of(cls) for name in added)
