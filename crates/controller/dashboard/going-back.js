@@ -4,7 +4,7 @@ import { carryOut } from "./api.js";
 import { byId, count, h, toast } from "./dom.js";
 import { link } from "./turns.js";
 
-/** `revisions` are the one that ran the turn, and the program's present one. @typedef {{name: string, path: string, id: number, turn: number, revisions: (number?)[]}} Moment */
+/** `revisions` are the one that ran the turn, and the program's present one. @typedef {{name: string, path: string, id: number, turn: number, revisions: (number | undefined)[]}} Moment */
 
 /** The form says which program it was drawn for, and the leader refuses if that is no longer the one with the name. @param {Moment} moment @param {boolean} mayRewind @returns {Element} */
 export function controls(moment, mayRewind) {
