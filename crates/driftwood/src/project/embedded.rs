@@ -94,6 +94,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/carry/project.py"),
     file!("python", "guest/_driftwood/carry/rebuilding.py"),
     file!("python", "guest/_driftwood/carry/source.py"),
+    file!("python", "guest/_driftwood/carry/spelling.py"),
     file!("python", "guest/_driftwood/carry/start.py"),
     file!("python", "guest/_driftwood/carry/stateless.py"),
     file!("python", "guest/_driftwood/carry/suspended.py"),
