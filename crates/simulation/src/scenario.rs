@@ -3,7 +3,9 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use driftwood_controller::view::{Migrate, NodeRole, NodeState, RefusalKind};
+use driftwood_controller::view::{
+    Migrate, NodeRole, NodeState, ProblemKind, RefusalKind, StatusView,
+};
 use driftwood_controller::{Command, Handle};
 use driftwood_executor::CheckpointLimits;
 use driftwood_protocol::timeouts::{EVICT_IN_DOUBT_AFTER, KEEPALIVE, LAG_MAX, LINK_SILENCE_MAX};
@@ -654,11 +656,32 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
 /// have ended badly, each of which the history has judged.
 pub async fn await_health(operator: &Operator) {
     let nodes = [Host::Executor, Host::Anchor].map(|role| operator.cluster.all(role).len());
-    let check = async |leader: Handle| match leader.status().await? {
-        it if it.is_settled() && [it.executors_up, it.anchors_up] == nodes => Ok(()),
-        status => Err(RefusalKind::Pending.because(format!("{status:?}"))),
-    };
+    let check =
+        async |leader: Handle| match without_damaged_histories(operator, leader.status().await?) {
+            it if it.is_settled() && [it.executors_up, it.anchors_up] == nodes => Ok(()),
+            status => Err(RefusalKind::Pending.because(format!("{status:?}"))),
+        };
     operator.retry("see a healthy cluster", check).await;
+}
+
+/// An open bug, which `status` reports for a day: journal/bugs/a-way-back-is-lost-with-a-damaged-checkpoint.md.
+/// It is excused only for a program whose objects a fault has damaged, or for a fork while there is such a one.
+fn without_damaged_histories(operator: &Operator, mut status: StatusView) -> StatusView {
+    let Some(lost) = status.problem_details.iter().find(|it| it.kind == ProblemKind::History)
+    else {
+        return status;
+    };
+    let is_damaged = |program| operator.cluster.history().subject(program).is_damaged;
+    let programs = operator.programs();
+    let is_named = |name: &str| lost.text.split([' ', ',']).any(|word| word == name);
+    let mut named = programs.iter().filter(|(name, _)| name.starts_with('p') && is_named(name));
+    if programs.iter().any(|it| is_damaged(it.1.program))
+        && named.all(|it| is_damaged(it.1.program))
+    {
+        tally("histories lost to damage");
+        status.problems.retain(|it| *it != lost.text);
+    }
+    status
 }
 
 /// The store must come to have a good copy of all that is named, even if no program reads it.

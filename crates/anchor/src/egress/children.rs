@@ -74,9 +74,10 @@ struct Directory {
 }
 
 /// What becomes of a request.
+#[expect(clippy::large_enum_variant, reason = "it is matched at once, and never stored")]
 pub enum Handled {
     /// It is to be sent on this connection, as these bytes.
-    Call { wire: Wire, rewritten: Bytes, at_child: AtChild, callee: Box<Callee> },
+    Call { wire: Wire, rewritten: Bytes, at_child: AtChild, callee: Callee },
     /// This is the whole answer.
     Done(&'static [u8]),
 }
@@ -137,7 +138,7 @@ pub async fn handle(
             let rewritten = Bytes::from([&head.encode(), body].concat());
             let (wire, at_child) = connect(port, &full_name, key, opening, rewritten.len()).await?;
             let callee = Callee { name: name.to_owned(), url: location::requested(&head) };
-            return Ok(Handled::Call { wire, rewritten, at_child, callee: callee.into() });
+            return Ok(Handled::Call { wire, rewritten, at_child, callee });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;

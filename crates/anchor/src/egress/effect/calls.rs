@@ -39,14 +39,8 @@ impl Attempt<'_> {
         match handled {
             Ok(Handled::Call { wire, rewritten, at_child, callee }) => {
                 let (key, number) = (key.to_owned(), failures.saturating_add(1));
-                let offer = Offer {
-                    key,
-                    request: request.clone(),
-                    info: *info,
-                    number,
-                    at_child,
-                    callee: *callee,
-                };
+                let offer =
+                    Offer { key, request: request.clone(), info: *info, number, at_child, callee };
                 **self.offer.lock() = Some(Box::new(offer));
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
