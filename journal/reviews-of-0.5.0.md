@@ -39,3 +39,16 @@ The mixed storm, with seed 7101 and `--snipe`, failed only in rewinds and histor
 - `backup restore` takes the newest backup, whichever cluster made it.
 
 **Not tried:** skewed wall clocks, JWTs, a real browser, TLS rules, real databases and MCP's own SDKs, S3, rotating the certificate authority, and the deletion of an old data key.
+
+## Reviews of the fixes
+
+Three more reviews then had about 25 minutes each to break the fixes, on real processes. They found **thirteen regressions that the fixes' own tests and the first review's scripts had passed.**
+
+| Fixes | Finds | Regressions | The worst |
+|---|--:|--:|---|
+| Calls, resumed answers, modules in memory, masks | 4 | 3 | asyncio's `drain` counted as giving a request up. |
+| `[upgrade]` | 8 | 7 | Keys moved from one item of a kept list to another. |
+| Going back, `cp`, logs that end short | 3 | 3 | `rm` of a rewound program hung. |
+
+Nobody has yet tried to break the mends of those, or the fixes to redirects, `tls://`, the libraries, custody and ledgers' headers.
+The review of `[upgrade]` also found some changed tests looser: `benchmarks/upgrades` now decides whatever a dry run lists, so it no longer shows that the pasted section is enough, and no test holds the refusal of odd names in the section.

@@ -682,3 +682,4 @@ The independent reviews that found these were made by models.
 - [An upgrade resets Express's `app.locals`](an-upgrade-resets-express-locals.md)
 - [A sum that began as `0` is refused in its first upgrade from 0.5.0](a-sum-that-began-as-0-is-refused-from-0.5.0.md)
 - [A way back is lost if its checkpoint is damaged just before the upgrade](a-way-back-is-lost-with-a-damaged-checkpoint.md)
+- [No large file could be copied into a paused program](cp-into-a-paused-program-failed.md)

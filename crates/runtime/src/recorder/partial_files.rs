@@ -12,8 +12,10 @@ impl Recorder {
         self.next_abandoned_file().map(|(_, at_ns)| self.state.host.clock.instant_of_wall(at_ns))
     }
 
+    /// A paused program's clock stands still, so its files' ages say nothing.
     pub(super) fn drop_abandoned_files(&mut self) {
-        while let Some((version, at_ns)) = self.next_abandoned_file()
+        while !self.is_paused
+            && let Some((version, at_ns)) = self.next_abandoned_file()
             && at_ns <= self.state.host.clock.wall().max(self.wall_ms().saturating_mul(1_000_000))
         {
             self.admit_own(Record::DropPartialFile(version));
