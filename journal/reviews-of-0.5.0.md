@@ -50,5 +50,8 @@ Three more reviews then had about 25 minutes each to break the fixes, on real pr
 | `[upgrade]` | 8 | 7 | Keys moved from one item of a kept list to another. |
 | Going back, `cp`, logs that end short | 3 | 3 | `rm` of a rewound program hung. |
 
+About 145 faults under load stopped no healthy program as `diverged`, and 96 rollbacks with leaders and executors killed all ended rightly.
+Seen once: `rollback --rewind` revived a program whose log had ended short, and reported one turn left behind where four were gone. After two upgrades and two rewinds, an old key was still needed after 400 s, which may only be slow.
+
 Nobody has yet tried to break the mends of those, or the fixes to redirects, `tls://`, the libraries, custody and ledgers' headers.
 The review of `[upgrade]` also found some changed tests looser: `benchmarks/upgrades` now decides whatever a dry run lists, so it no longer shows that the pasted section is enough, and no test holds the refusal of odd names in the section.
