@@ -28,3 +28,18 @@ The test evicted an executor of 67907d9 after 70 s, and none of the new build in
 
 **Cost.** An executor that really dies in such a cluster is waited for 20 s, unless its connection drops. **What remains.** Users of a cluster that is far short of CPU still wait for it.
 The eviction for not reaching the journal was never reproduced, and is covered only if heartbeats were late too.
+
+## It failed once more, on a shared core
+
+In one full run on 20 cores, beside other builds and tests, the test evicted an executor after 52 s, which "had stopped following orders". Workers on both executors had been killed just before, for neither answering nor running. The test picks any core, so it had more competitors than its own 40.
+
+To tell a regression from that, it was run with 70 competitors on cores of their own, six times for each build.
+
+| Build | Held | Evicted, or a user was reset | No verdict in five minutes |
+|---|--:|--:|--:|
+| 0.5.0 | 1 | 4 | 1 |
+| The build that had failed | 4 | 2 | 0 |
+
+So both builds fail a little past the test's load, and the new one no sooner. The test is unchanged.
+
+**A lead,** from reading only. The supervisor's loop in `executor/src/boot.rs` prefers ticks and its programs' news to orders. On a starved core the news may never run out, and an order would then wait for good while the executor is working.

@@ -48,7 +48,7 @@ fn the_past_that_level_4_stored_opens_whole_in_place_and_from_a_backup() -> Resu
 fn deploy(client: &Client, project: &Path, app: &str, code: u32, more: &[&str]) -> Result<()> {
     let manifest = format!(
         "name = '{app}'\nmodule = 'notes.wasm'\nenv.CODE = '{code}'\nhistory.keep = '1d'\n\
-         upgrade = {{ keep = ['words'], restart = ['main'] }}"
+         upgrade = {{ keep = ['words'], drop = ['tasks'], restart = ['main'] }}"
     );
     fs::write(project.join("driftwood.toml"), manifest)?;
     client.cli(&[&["deploy", &*project.to_string_lossy()], more].concat()).map(drop)
