@@ -37,6 +37,10 @@ impl Auditor {
     /// The same, but nobody is told. Returns the key that it is encrypted with, and a layer's joints.
     pub async fn read_stored(&self, object: &Object) -> Result<(KeyId, Option<Joints>), Error> {
         let bytes = object.bytes().unwrap_or(0);
+        let _room = match object {
+            Object::Layer(program, _) => self.scheduler.room_for(*program, bytes).await,
+            Object::Module(_) | Object::Segment(..) => None,
+        };
         let _turn = self.scheduler.turn_for(bytes).await;
         let (contents, key) = self.download(object).await?;
         let joints = || driftwood_image::Layer::reopen(contents).ok().map(|it| Joints::of(&it));

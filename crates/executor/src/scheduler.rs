@@ -10,11 +10,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::Memory;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio_util::sync::DropGuard;
 
 use crate::guest_queue::GuestQueue;
+use crate::huge_copies::HugeCopies;
 use crate::platform::Platform;
 
 /// A layer of more than this is scheduled as a whole heap.
@@ -172,6 +175,7 @@ impl RunQueue {
 pub struct Scheduler {
     state: Arc<Mutex<(RunQueue, BTreeMap<u64, Waker>)>>,
     huge_layer: Arc<Semaphore>,
+    huge_copies: Arc<HugeCopies>,
     platform: Arc<dyn Platform>,
     pub guests: Arc<GuestQueue>,
 }
@@ -187,7 +191,8 @@ impl Scheduler {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
         let state = Arc::new(Mutex::new((RunQueue::new(platform.cores()), BTreeMap::new())));
         let guests = Arc::new(GuestQueue::new(platform.cores()));
-        Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform, guests }
+        let (huge_layer, huge_copies) = (Arc::new(Semaphore::new(1)), Arc::default());
+        Self { state, huge_layer, huge_copies, platform, guests }
     }
 
     /// The executor's.
@@ -236,8 +241,16 @@ impl Scheduler {
     /// Waits until a layer of so many `bytes` may be copied to or from the store. Huge ones take turns.
     /// A turn must not be kept while waiting out an outage: the repair may need it.
     pub async fn turn_for(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
-        let share = self.platform.memory().capacity_bytes / MEMORY_PER_HUGE_LAYER;
-        if (1..bytes).contains(&share) { self.huge_layer.acquire().await.ok() } else { None }
+        if self.is_huge(bytes) { self.huge_layer.acquire().await.ok() } else { None }
+    }
+
+    /// Waits until `program` may have so many `bytes` in memory beside its drafts. See [`HugeCopies`].
+    pub async fn room_for(&self, program: ProgramId, bytes: u64) -> Option<DropGuard> {
+        if self.is_huge(bytes) { Some(self.huge_copies.turn(program).await) } else { None }
+    }
+
+    fn is_huge(&self, bytes: u64) -> bool {
+        (1..bytes).contains(&(self.platform.memory().capacity_bytes / MEMORY_PER_HUGE_LAYER))
     }
 
     /// Lets one more heap be captured, if any waits. Those before it may be waiting for a store that

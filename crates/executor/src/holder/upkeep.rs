@@ -79,6 +79,11 @@ impl Holders {
             return Err(LayerError::Replaced);
         }
         let takes_memory = !matches!(&run[..], [part] if part.is_in_memory());
+        let _room = match run.iter().any(Part::is_in_memory) {
+            // Drafts leave memory that way, so they wait for nothing.
+            true => None,
+            false => self.layers.scheduler.room_for(program, total_bytes(run)).await,
+        };
         let _ticket = match takes_memory && total_bytes(run) > LARGE_BYTES {
             true => Some(self.layers.scheduler.admit(Work::Maintenance).await),
             false => None,

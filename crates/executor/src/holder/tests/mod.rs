@@ -3,6 +3,7 @@
 mod chains;
 mod disks;
 mod feeding;
+mod huge_copies;
 mod last_copies;
 mod paging;
 mod races;
