@@ -43,3 +43,5 @@ To tell a regression from that, it was run with 70 competitors on cores of their
 So both builds fail a little past the test's load, and the new one no sooner. The test is unchanged.
 
 **A lead,** from reading only. The supervisor's loop in `executor/src/boot.rs` prefers ticks and its programs' news to orders. On a starved core the news may never run out, and an order would then wait for good while the executor is working.
+
+**That lead is now closed off.** Orders that have waited for a whole tick go ahead of ticks and news, until all that were waiting have been followed. A tick alone could starve them: its next one is due 250 ms after the last began, and on a starved core it takes longer than that.
