@@ -53,6 +53,8 @@ class Topology:
     env: dict[str, str] = field(default_factory=dict)
     # The roles that keep their files in the folder `disk`, and not in memory.
     on_disk: str = ""
+    # The nodes that are not dealt over the racks, with the rack of each.
+    apart: dict[str, str] = field(default_factory=dict)
 
     def names(self, roles: str = "mjscae") -> list[str]:
         return [f"{role}{n}" for role in roles for n in range(self.counts[role])]
@@ -62,7 +64,7 @@ class Topology:
         return f"10.88.{10 * (1 + list(ROLES).index(name[0])) + high}.{1 + low}"
 
     def rack(self, name: str) -> str:
-        return f"{name[0]}-rack-{int(name[1:]) % self.racks}"
+        return self.apart.get(name, f"{name[0]}-rack-{int(name[1:]) % self.racks}")
 
     def listed(self, role: str, form: str) -> str:
         return ",".join(form % self.address(it) for it in self.names(role))
@@ -108,9 +110,12 @@ class Cluster:
                ip link add name to-{name} master switch up type veth peer name eth0 netns {net}
                {inside} sh -ec 'ip addr add {self.topology.address(name)}/16 dev eth0
                                 ip link set dev eth0 up; ip link set dev lo up'""")
+        self.limit_link(name)
+
+    def limit_link(self, name: str) -> None:
         if rate := self.topology.mbit.get(name[0]):
             limit = f"root tbf rate {rate}mbit burst 128k latency 10ms"
-            sh(f"tc qdisc add dev to-{name} {limit}; {inside} tc qdisc add dev eth0 {limit}")
+            sh(f"tc qdisc add dev to-{name} {limit}; {self._inside(name)} tc qdisc add dev eth0 {limit}")
 
     def start(self, name: str) -> None:
         topology, role = self.topology, name[0]
@@ -147,6 +152,9 @@ class Cluster:
             return json.load(opener.open(request, timeout=10))
         except OSError:
             return None
+
+    def cli(self, *arguments: str) -> None:
+        subprocess.run([self.binary, *arguments], env=self.env, stdout=subprocess.DEVNULL, check=True)
 
     def is_up(self) -> bool:
         status, counts = self.ask("status"), self.topology.counts

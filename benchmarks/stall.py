@@ -2,6 +2,7 @@
 """Measures the worst stall that users see when machines are lost, on one machine.
 
     sudo benchmarks/stall.py . --cases rack second:2 pair+store
+    sudo benchmarks/stall.py . --cases rack leader+slow+moves --points 64
     sudo taskset -c 0-9 benchmarks/stall.py OLD NEW --cases all --repeat 3
 
 Each checkout needs `make build`, and `make s3` for the case `requests`. A run takes a fresh cluster
@@ -12,7 +13,9 @@ Eight executors in four racks carry 16 of the lab's harnesses each, of 12-38 MB.
 thirty-third of a full executor's heaps, so links of 300 Mbit/s stand for 10 Gbit/s. A lost machine
 vanishes without a word. The lab checks every byte.
 
-A case is FAULT[:N][+store]. With +store, the store nodes are stopped just before. The faults:
+With --points, the programs have histories that long, which takes another minute or two.
+
+A case is FAULT[:N][+COMPLICATION...]. The faults and the complications:
 """
 
 import argparse
@@ -31,14 +34,16 @@ from pathlib import Path
 from typing import Any
 
 import counted_s3
+import stall_histories
+from fleet import ageing
 from namespaces import ISOLATE, OUTSIDE, ROLES, Cluster, Topology, say, until
 from sleepers.counter import deploy
-from stall_faults import FAULTS, ZONES, Programs, Throttle, chill, first_victims, most_common
+from stall_faults import COMPLICATIONS, FAULTS, ZONES, Programs, Throttle, chill, complicated, first_victims, most_common
 
 LOSSES = ["one", "rack", "anchor", "second:2", "second:5", "pair"]
-ALL = [*LOSSES, *(f"{it}+store" for it in LOSSES), "holders", "slow", "slow:12", "zone", "requests"]
+ALL = [*LOSSES, *(f"{it}+store" for it in LOSSES), "leader", "rack+slow", "rack+moves"]
+ALL += ["holders", "slow", "slow:12", "zone", "requests"]
 WORKLOAD = {
-    "events_per_s": 100,
     "events_per_turn": [200, 1000],
     "churn_kb_per_turn": 128,
     "prompt_bytes": [2000, 50000],
@@ -46,29 +51,36 @@ WORKLOAD = {
 STEPS = ["fetch", "load", "read", "replay", "attach", "ahead"]
 COLUMNS = {
     "stall": "worst stall, s",
+    "median": "median victim",
+    "victim": "worst victim",
+    "bystander": "worst bystander",
     "p99": "p99 of users",
     "live": "last live",
     "one": "a standby",
     "usable": "two usable",
     "all": "all standbys",
+    "terms": "new terms",
+    "journal": "journal sent, MB",
+    "gaps": "gaps",
     "requests": "requests/min",
     "crossing": "bytes/event across zones",
 }
+WHOLE_NUMBERS = ["one", "usable", "all", "terms", "journal", "gaps", "crossing"]
 CROSSING_COUNTED_FOR_S = 15
 Figures = dict[str, float]
 
 
 class Case:
     def __init__(self, text: str) -> None:
-        found = re.fullmatch(rf"({'|'.join(FAULTS)})(?::(\d+\.?\d*))?(\+store)?", text)
+        found = re.fullmatch(rf"({'|'.join(FAULTS)})(?::(\d+\.?\d*))?((?:\+(?:{'|'.join(COMPLICATIONS)}))*)", text)
         if not found:
             sys.exit(f"error: `{text}` is no case; see --help")
-        self.name, self.fault, self.n, self.stops_store = text, found[1], found[2], bool(found[3])
+        self.name, self.fault, self.n, self.complications = text, found[1], found[2], found[3].split("+")
 
 
 def topology_for(case: Case, binary: Path, args: argparse.Namespace) -> Topology:
     topology = Topology(
-        counts={"m": 3, "j": args.journal_copies, "s": 3, "c": 1, "a": 2, "e": 8},
+        counts={"m": 3, "j": args.journal_copies, "s": 3, "c": 3 if case.fault == "leader" else 1, "a": 2, "e": 8},
         racks=4,
         mbit={"e": args.mbit, "s": args.store_mbit},
         flags={"e": f"--memory-mib {max(4096, 8 * args.heap_mb[-1])}"},
@@ -93,11 +105,14 @@ def topology_for(case: Case, binary: Path, args: argparse.Namespace) -> Topology
 def start_lab(cluster: Cluster, checkout: Path, args: argparse.Namespace) -> subprocess.Popen[bytes]:
     work = cluster.work
     sizes = {"programs": args.programs, "heap_mb": [args.heap_mb[0], args.heap_mb[-1]]}
+    sizes["events_per_s"] = args.events_per_s
+    sizes["events_per_turn"] = [it * args.events_per_s // 100 for it in WORKLOAD["events_per_turn"]]
     base = json.loads((checkout / "workloads/fleet.json").read_text())
     (work / "workload.json").write_text(json.dumps(base | WORKLOAD | sizes))
     line = f"""{cluster.binary}-lab run {work}/workload.json --api {cluster.env["DRIFTWOOD_API"]}
                --module {work}/harness.wasm --anchor a0 --bind {OUTSIDE}
                --json --no-faults --coarse-timer --keep-programs"""
+    line += f" --history {ageing.KEEP}" if args.points is not None else ""
     with open(work / "lab.json", "w") as report, open(work / "lab.log", "w") as log:
         lab = subprocess.Popen(line.split(), env=cluster.env, stdout=report, stderr=log)
     if not until(lambda: "the clock is running" in (work / "lab.log").read_text(), 300):
@@ -187,7 +202,7 @@ def trace_failovers(events: list[Any], fault_at: float) -> dict[str, Any]:
 
 
 def trace_waits(report: Any, fault_at: float, victims: dict[str, Any], users: int) -> Figures:
-    """The lab lists the waits of 100 ms or more."""
+    """Of each user's longest wait from the fault on. The lab lists those of 100 ms or more, and any other counts as 0."""
     longest: dict[str, tuple[float, float, str]] = {}
     for harness, due_ms, ms, kind in report["long_waits"]:
         wait = (ms / 1000, report["began_unix_s"] + due_ms / 1000 - fault_at, kind)
@@ -198,21 +213,43 @@ def trace_waits(report: Any, fault_at: float, victims: dict[str, Any], users: in
         whose = f"{name}, now on {victims[name]['executor']}" if name in victims else "a bystander"
         print(f"{seconds:.2f} s from {began:+.2f} s, for {kind}: {whose}")
     waits = [wait[0] for _, wait in ranked] + [0.0] * users
-    return {"stall": waits[0], "p99": waits[users // 100]}
+    figures = {"stall": waits[0], "p99": waits[users // 100]}
+    if stalls := [longest.get(name, (0.0,))[0] for name in victims]:
+        bystander = max((wait[0] for name, wait in ranked if name not in victims), default=0.0)
+        figures |= {"median": statistics.median(stalls), "victim": max(stalls), "bystander": bystander}
+    return figures
+
+
+def build_harness(checkout: Path, language: str, module: Path) -> None:
+    if language == "go":
+        build = ["go", "tool", "wasm-build", "../../crates/lab/harness"]
+    else:
+        zig = [str(checkout / ".deps/known-issues/bin/python"), "-m", "ziglang"]
+        build = [*zig, "cc", "-O2", "-s", "--target=wasm32-wasi", "../../crates/lab/harness-c/with-heap/main.c"]
+    subprocess.run([*build, "-o", module], cwd=checkout / "sdk/go", check=True)
+
+
+def term(cluster: Cluster) -> int:
+    return until(lambda: (cluster.ask("status") or {}).get("term", 0), 30)
 
 
 def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Figures:
-    build = ["go", "tool", "wasm-build", "../../crates/lab/harness", "-o", f"{work}/harness.wasm"]
-    subprocess.run(build, cwd=checkout / "sdk/go", check=True)
+    build_harness(checkout, args.lang, work / "harness.wasm")
     binary = checkout / "target/release/driftwood"
-    cluster = Cluster(binary, work, topology_for(case, binary, args))
+    topology = topology_for(case, binary, args)
+    cluster = Cluster(binary, work, stall_histories.with_nursery(topology, args.point_ms) if args.points else topology)
     if case.fault == "requests":
         s3 = counted_s3.CountedS3(checkout / ".deps/driftwood-s3", cluster.data / "s3")
     if not until(cluster.is_up, 120):
         sys.exit("error: the cluster did not come up")
     if args.sleepers:
         start_sleepers(cluster, args.sleepers)
+    if args.points:
+        cluster.cli("cordon", *topology.names("e"))
     lab, programs = start_lab(cluster, checkout, args), Programs(cluster, args.programs)
+    if args.points:
+        app = ageing.App("lab", work / "harness.wasm", args.programs)
+        stall_histories.grow_up(cluster, topology, app, args.points, args.point_ms)
     for _ in range(10):
         if until(programs.are_settled, 90):
             break
@@ -229,31 +266,35 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
     if args.cold_disks:
         chill(work / "disk")
     doomed = first_victims(case.fault, programs)
-    if case.stops_store:
-        cluster.freeze(*cluster.topology.names("s"))
-    fault_at = time.time()
-    if doomed:
-        cluster.cut_power(*doomed)
-    if case.fault == "second":
-        gap = float(case.n or 5)
-        time.sleep(max(0, gap - 0.5))
-        busiest = most_common(it["executor"] for it in programs.inspect())
-        time.sleep(max(0, fault_at + gap - time.time()))
-        cluster.cut_power(busiest)
-    elif case.fault == "slow":
-        Throttle(work.name).hold(cluster.processes("e0"), float(case.n or 25))
-        say(f"e0 has {case.n or 25}% of a core")
-    elif case.fault == "requests":
-        s3.take_counts()
-        time.sleep(60 * args.count_for)
-        counts = s3.take_counts()
-        say(f"requests in {args.count_for:g} minutes: {dict(counts)}")
-        figures["requests"] = counts.total() / args.count_for / args.programs
+    with complicated(case.complications, programs, doomed, args.paused_percent):
+        if "store" in case.complications:
+            cluster.freeze(*cluster.topology.names("s"))
+        first_term, journal_mb, fault_at = term(cluster), cluster.sent_mb("j"), time.time()
+        if doomed:
+            cluster.cut_power(*doomed)
+        if case.fault == "second":
+            gap = float(case.n or 5)
+            time.sleep(max(0, gap - 0.5))
+            busiest = most_common(it["executor"] for it in programs.inspect())
+            time.sleep(max(0, fault_at + gap - time.time()))
+            cluster.cut_power(busiest)
+        elif case.fault == "slow":
+            Throttle(work.name).hold(cluster.processes("e0"), float(case.n or 25))
+            say(f"e0 has {case.n or 25}% of a core")
+        elif case.fault == "requests":
+            s3.take_counts()
+            time.sleep(60 * args.count_for)
+            counts = s3.take_counts()
+            say(f"requests in {args.count_for:g} minutes: {dict(counts)}")
+            figures["requests"] = counts.total() / args.count_for / args.programs
 
-    figures |= follow(programs, fault_at, args.follow or (30 if case.fault == "slow" else 10))
+        figures |= follow(programs, fault_at, args.follow or (30 if case.fault == "slow" else 10))
+    figures |= {"terms": term(cluster) - first_term, "journal": cluster.sent_mb("j") - journal_mb}
     events = cluster.ask("events") or []
     (work / "events.json").write_text(json.dumps(events))
     victims = trace_failovers(events, fault_at)
+    if args.points is not None:
+        figures["gaps"] = sum("gap in its history" in it["text"] for it in events)
     if victims:
         figures["live"] = max(it["running_ms"] for it in victims.values()) / 1000
     lab.send_signal(signal.SIGUSR1)
@@ -281,11 +322,12 @@ def run_isolated(checkout: Path, case: Case) -> Figures | None:
 
 def summarize(results: dict[tuple[str, Path], list[Figures | None]]) -> None:
     """A cell has a figure for each run. Times for standbys count from the first loss."""
-    table = [["case", "checkout", *COLUMNS.values(), ""]]
+    measured = [name for name in COLUMNS if any(it and name in it for runs in results.values() for it in runs)]
+    table = [["case", "checkout", *(COLUMNS[it] for it in measured), ""]]
     for (case, checkout), runs in results.items():
         row = [case, checkout.name]
-        for name in COLUMNS:
-            digits = 0 if name in ("one", "usable", "all", "crossing") else 2
+        for name in measured:
+            digits = 0 if name in WHOLE_NUMBERS else 2
             row.append(" ".join(f"{it[name]:.{digits}f}" for it in runs if it and name in it))
         table.append([*row, f"{runs.count(None)} FAILED" if None in runs else ""])
     widths = [max(map(len, column)) for column in zip(*table, strict=True)]
@@ -295,7 +337,8 @@ def summarize(results: dict[tuple[str, Path], list[Figures | None]]) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    faults = "".join(f"\n    {name:9} {text}" for name, text in FAULTS.items())
+    described = FAULTS | {f"+{name}": text for name, text in COMPLICATIONS.items()}
+    faults = "".join(f"\n    {name:9} {text}" for name, text in described.items())
     parser = argparse.ArgumentParser(
         description=__doc__ + faults, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -307,6 +350,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--follow", type=float, metavar="SECONDS", help="after it, at least: 10, or 30 for `slow`")
     add("--count-for", type=float, default=10, metavar="MINUTES", help="of `requests`")
     add("--programs", type=int, default=128)
+    add("--lang", choices=["go", "c-heap"], default="go", help="the C relay is cheaper, for many programs")
+    add("--events-per-s", type=int, default=100, help="of each program; a turn takes as long at any")
+    add("--points", type=int, metavar="N", help="turn [history] on, and begin with N points in each; 64 is full")
+    add("--point-ms", type=int, default=600, metavar="MS", help="how often a program makes one; raise it for many programs")
+    add("--paused-percent", type=float, default=50, help="for +slow")
     add("--sleepers", type=int, default=0, help="beside those; needs `make test-deps`")
     add("--cold-disks", action="store_true", help="executors' files are on disk, and not cached")
     add("--heap-mb", type=int, nargs="+", default=[12, 38], help="one size, or the least and most")

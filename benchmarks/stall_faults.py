@@ -3,8 +3,11 @@
 import collections
 import contextlib
 import os
+import random
+import signal
+import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,6 +18,7 @@ FAULTS = {
     "one": "an executor is lost",
     "rack": "two executors of one rack are lost",
     "anchor": "the same, with an anchor that has none of the users",
+    "leader": "the same, with the leading controller of three",
     "second": "a rack is lost, and N seconds later (5) the executor with the most programs",
     "pair": "some programs' owner and first standby are lost together",
     "holders": "a program's owner and all its standbys are lost, just before its checkpoint is due",
@@ -22,6 +26,15 @@ FAULTS = {
     "zone": "three of nine executors are lost, with the leader and one node of every other role",
     "requests": "nothing happens, and the store is an S3 server that counts requests",
 }
+COMPLICATIONS = {
+    "store": "the store nodes are stopped just before",
+    "slow": "two of the other executors are paused for a part of every 100 ms, as by a busy host",
+    "moves": "programs are being moved between executors at random, six at a time",
+}
+# The last two begin so long before the fault.
+COMPLICATED_FOR_S = 8
+MOVES_AT_ONCE = 6
+PAUSE_EVERY_S = 0.1
 ZONES = 3
 Program = dict[str, Any]
 T = TypeVar("T")
@@ -96,6 +109,8 @@ def first_victims(fault: str, programs: Programs) -> tuple[str, ...]:
             return rack
         case "anchor":
             return (*rack, "a1")
+        case "leader":
+            return (*rack, programs.cluster.ask("status")["leader"])
         case "pair":
             return most_common(holders(it)[:2] for it in programs.inspect())
         case "holders":
@@ -104,6 +119,38 @@ def first_victims(fault: str, programs: Programs) -> tuple[str, ...]:
             others = [it for it in topology.names("mjsae") if int(it[1:]) % ZONES == 1]
             return (*others, programs.cluster.ask("status")["leader"])
     return ()
+
+
+@contextlib.contextmanager
+def complicated(kinds: list[str], programs: Programs, doomed: tuple[str, ...], paused_percent: float) -> Iterator[None]:
+    """Those of the `COMPLICATIONS` that go on before, during and after the fault."""
+    cluster, is_over = programs.cluster, threading.Event()
+    executors = cluster.topology.names("e")
+
+    def pause(name: str, phase_s: float) -> None:
+        time.sleep(phase_s)
+        while not is_over.wait(PAUSE_EVERY_S * (1 - paused_percent / 100)):
+            os.killpg(cluster.nodes[name].pid, signal.SIGSTOP)
+            time.sleep(PAUSE_EVERY_S * paused_percent / 100)
+            os.killpg(cluster.nodes[name].pid, signal.SIGCONT)
+
+    def move() -> None:
+        while not is_over.wait(0.05):
+            to = random.choice([it for it in executors if it not in cluster.lost])
+            cluster.ask(f"programs/lab-{random.randrange(programs.count)}/migrate", {"to": to})
+
+    threads = [threading.Thread(target=move, daemon=True) for _ in range(MOVES_AT_ONCE) if "moves" in kinds]
+    if "slow" in kinds:
+        slow = [it for it in executors if it not in doomed][:2]
+        threads += [threading.Thread(target=pause, args=(it, at / 30), daemon=True) for at, it in enumerate(slow)]
+        say(f"{' and '.join(slow)} lose {paused_percent:g}% of their time")
+    for thread in threads:
+        thread.start()
+    time.sleep(COMPLICATED_FOR_S if threads else 0)
+    try:
+        yield
+    finally:
+        is_over.set()
 
 
 def chill(folder: Path) -> None:
