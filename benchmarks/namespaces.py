@@ -154,7 +154,9 @@ class Cluster:
             return None
 
     def cli(self, *arguments: str) -> None:
-        subprocess.run([self.binary, *arguments], env=self.env, stdout=subprocess.DEVNULL, check=True)
+        command = [str(self.binary), *arguments]
+        if not until(lambda: subprocess.run(command, env=self.env, stdout=subprocess.DEVNULL).returncode == 0, 30):
+            raise SystemExit(f"error: `{' '.join(arguments)}` keeps failing")
 
     def is_up(self) -> bool:
         status, counts = self.ask("status"), self.topology.counts

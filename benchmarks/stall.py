@@ -38,13 +38,23 @@ import stall_histories
 from fleet import ageing
 from namespaces import ISOLATE, OUTSIDE, ROLES, Cluster, Topology, say, until
 from sleepers.counter import deploy
-from stall_faults import COMPLICATIONS, FAULTS, ZONES, Programs, Throttle, chill, complicated, first_victims, most_common
+from stall_faults import (
+    COMPLICATIONS,
+    FAULTS,
+    ZONES,
+    Programs,
+    Throttle,
+    chill,
+    complicated,
+    first_victims,
+    most_common,
+)
 
 LOSSES = ["one", "rack", "anchor", "second:2", "second:5", "pair"]
 ALL = [*LOSSES, *(f"{it}+store" for it in LOSSES), "leader", "rack+slow", "rack+moves"]
 ALL += ["holders", "slow", "slow:12", "zone", "requests"]
+TURN_S = [2, 10]
 WORKLOAD = {
-    "events_per_turn": [200, 1000],
     "churn_kb_per_turn": 128,
     "prompt_bytes": [2000, 50000],
 }
@@ -106,7 +116,7 @@ def start_lab(cluster: Cluster, checkout: Path, args: argparse.Namespace) -> sub
     work = cluster.work
     sizes = {"programs": args.programs, "heap_mb": [args.heap_mb[0], args.heap_mb[-1]]}
     sizes["events_per_s"] = args.events_per_s
-    sizes["events_per_turn"] = [it * args.events_per_s // 100 for it in WORKLOAD["events_per_turn"]]
+    sizes["events_per_turn"] = [it * args.events_per_s for it in TURN_S]
     base = json.loads((checkout / "workloads/fleet.json").read_text())
     (work / "workload.json").write_text(json.dumps(base | WORKLOAD | sizes))
     line = f"""{cluster.binary}-lab run {work}/workload.json --api {cluster.env["DRIFTWOOD_API"]}
@@ -248,7 +258,7 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
         cluster.cli("cordon", *topology.names("e"))
     lab, programs = start_lab(cluster, checkout, args), Programs(cluster, args.programs)
     if args.points:
-        app = ageing.App("lab", work / "harness.wasm", args.programs)
+        app = ageing.App("lab", work / "harness.wasm", [f"lab-{it}" for it in range(args.programs)])
         stall_histories.grow_up(cluster, topology, app, args.points, args.point_ms)
     for _ in range(10):
         if until(programs.are_settled, 90):

@@ -34,7 +34,6 @@ def grow_up(cluster: Cluster, topology: Topology, app: ageing.App, points: int, 
     api = ageing.Api(cluster.ask, cluster.cli)
     if ageing.age(api, [app], points, checkpoint_ms, AGEING_LIMIT_S, say) < points:
         sys.exit("error: the programs did not get enough points")
-    cluster.cli("trace", f"{app.name}-0", "--turn", "1")
     cluster.cli("uncordon", *topology.names("e"))
     cluster.cli("cordon", *nursery)
     with ThreadPoolExecutor() as pool:

@@ -10,6 +10,7 @@ from pathlib import Path
 import hops
 import leader
 import machine
+import moves
 import sampler
 import watch
 from kit import SCRIPTS, Kit, pack
@@ -41,9 +42,12 @@ def parse():
     it.add_argument("hosts", type=path, help="a file with a line for each machine: NAME RACK ROLE,ROLE... [FLAG...]")
     it.add_argument("workloads", nargs="+", metavar="WORKLOAD.json[:LANG]")
     it.add_argument("--binaries", type=path, default=SCRIPTS.parent.parent / "target/release")
+    it.add_argument("--old", metavar="WORKLOAD", help="the name of the one whose programs `age` gives long histories")
+    it.add_argument("--point-ms", type=int, default=1000, help="how often each of those makes a point in the nursery")
     command("print", "show what each machine runs", "data", "bulk", "logs")
     command("start", "start whatever this machine should run and does not", "host", "data", "bulk", "logs")
-    command("stop", "kill all that was started on this machine", "logs")
+    it = command("stop", "kill all that was started on this machine", "logs")
+    it.add_argument("name", nargs="?", default="*", help="or only this, such as `nursery`")
     command("ready", "wait until every executor and anchor is up, and `status` shows no problem")
     command("cli", "run `driftwood` against the cluster").add_argument("arguments", nargs=argparse.REMAINDER)
     it = command("load", "start this machine's lab, and wait until its harnesses are ready", "host", "logs")
@@ -55,9 +59,17 @@ def parse():
     command("drop-cache", "take this executor's copies of checkpoints out of the page cache", "bulk")
     it = command("level", "move programs until all executors have as many; run it where `watch` runs", "logs")
     it.add_argument("--fill", nargs=2, default=["", 0], metavar=("RACK", "N"), help="but put N programs in RACK")
+    it.add_argument("--within", type=float, default=600, metavar="S", help="begin no move later")
+    command("open-nursery", "cordon the other executors, so that the old programs start there")
+    it = command("age", "give the old programs long histories, and move them to some racks; run it where `watch` runs", "logs")
+    it.add_argument("racks", nargs="+")
+    it.add_argument("--unaged", nargs="+", default=[], metavar="RACK", help="more racks, whose share gets no points, to save time")
+    it.add_argument("--points", type=int, default=64)
+    it.add_argument("--within", type=float, nargs=2, default=[900, 600], metavar="S", help="the limits for points and for moves")
     it = command("report", "print one report over the logs of all machines")
     it.add_argument("directories", type=path, nargs="+")
     it.add_argument("--faults", type=path, help="a file with a line for each: UNIX_TIME HOST_OR_RACK,... WORDS")
+    it.add_argument("--brief", action="store_true", help="only the tables of what users saw, which take seconds")
     command("watch", "keep the cluster's history (`start` runs this)", "logs")
     it = command("record", "keep this machine's history (`start` runs this)", "host", "logs")
     it.add_argument("disks", type=path, nargs="+")
@@ -90,6 +102,8 @@ def load(kit, args):
     """If it is run again, it only waits."""
     host, lab = kit.host(args.host), Process(args.logs, "lab")
     if not lab.pid():
+        if kit.settings["old"] not in [None, kit.share(host)[0]]:
+            moves.wait_for_nursery_to_close(kit)
         lab.log.write_text("")
         output = args.logs / f"lab{kit.having('lab').index(host.name)}.json"
         set_pace(args.logs, float(args.pace))
@@ -106,13 +120,13 @@ def main():
     args = parse()
     match args.command:
         case "pack":
-            pack(args.kit, args.hosts, args.workloads, args.binaries)
+            pack(args.kit, args.hosts, args.workloads, args.binaries, {"old": args.old, "point_ms": args.point_ms})
         case "print":
             print_commands(Kit(), args)
         case "start":
             start(Kit(), args)
         case "stop":
-            machine.stop(args.logs)
+            machine.stop(args.logs, args.name)
         case "ready":
             watch.wait_until_green(Kit())
         case "cli":
@@ -128,9 +142,13 @@ def main():
         case "drop-cache":
             machine.drop_cache(args.bulk)
         case "level":
-            watch.level(Kit(), args.logs, args.fill[0], int(args.fill[1]))
+            moves.level(Kit(), args.logs, args.fill[0], int(args.fill[1]), args.within)
+        case "open-nursery":
+            moves.open_nursery(Kit())
+        case "age":
+            moves.age(Kit(), args.logs, args.racks, args.unaged, args.points, *args.within)
         case "report":
-            sys.exit(not report(Kit(), args.directories, args.faults.read_text() if args.faults else ""))
+            sys.exit(not report(Kit(), args.directories, args.faults.read_text() if args.faults else "", args.brief))
         case "watch":
             watch.watch(Kit(), args.logs)
         case "record":

@@ -52,7 +52,9 @@ def describe_hops(run: Any, start: float, end: float) -> Iterator[str]:
 def describe_slow(run: Any, start: float, end: float) -> Iterator[str]:
     """Sorts each program's seconds by whether the host held up its anchor's machine or its executor's."""
     seconds = range(math.ceil(start), int(end))
-    held = {(it["host"], round(it["at"] - 1)) for it in run.machines if it["steal"] >= STOLEN}
+    if len(seconds) < 5:
+        return
+    held = {(it["host"], round(it["at"] - 1)) for it in run.machines_between(start, end + 2) if it["steal"] >= STOLEN}
     host_of = {node: host.name for host in run.kit.hosts for node in host.nodes("executor")}
     owners = run.owners((start + end) / 2)
     routes = {name: (run.lab_hosts.get(name.partition("-")[0]), host_of.get(it)) for name, it in owners.items()}
@@ -61,21 +63,28 @@ def describe_slow(run: Any, start: float, end: float) -> Iterator[str]:
         names = [name for name, host in zip(["anchor's", "executor's"], route, strict=True) if (host, second) in held]
         return " and ".join(names) or "neither"
 
+    held_in: dict[Any, set[int]] = defaultdict(set)
+    for host, second in held:
+        held_in[host] |= {second} & set(seconds)
     every: Counter[str] = Counter()
     for route, count in Counter(routes.values()).items():
-        for second in seconds:
-            every[case(route, second)] += count
-    waits = (it for it in run.waits if it.ms >= SLOW_MS and int(it.began) in seconds and it.program in routes)
+        anchors, executors = (held_in[it] for it in route)
+        every["anchor's and executor's"] += count * len(anchors & executors)
+        every["anchor's"] += count * len(anchors - executors)
+        every["executor's"] += count * len(executors - anchors)
+        every["neither"] += count * (len(seconds) - len(anchors | executors))
+    waits = (it for it in run.waits_between(start, end) if it.ms >= SLOW_MS and int(it.began) in seconds and it.program in routes)
     slow = Counter(case(routes[it.program], int(it.began)) for it in waits)
-    if len(seconds) >= 5 and every:
-        cells = (f"{it} {slow[it] / count:.1%} of {count:,}" for it, count in every.most_common())
+    if every.total():
+        cells = (f"{it} {slow[it] / count:.1%} of {count:,}" for it, count in every.most_common() if count)
         yield f"  programs' seconds with a wait of {SLOW_MS} ms, by whose machine lost {STOLEN}% to its host: {'; '.join(cells)}"
 
 
 def describe(run: Any, start: float, end: float) -> Iterator[str]:
-    by_lab = [
-        [it for it in lab["timeline"] if start - 1 < lab["began_unix_s"] + it["at_s"] < end] for lab in run.labs.values()
-    ]
+    of_lab = defaultdict(list)
+    for second in run.seconds_between(start - 1, end):
+        of_lab[second["lab"]].append(second)
+    by_lab = list(of_lab.values())
     rate = sum(sum(it["events"] for it in seconds) / len(seconds) for seconds in by_lab if seconds)
     seconds = [it for own in by_lab for it in own]
     yield f"  {rate:,.0f} events/s; ms: {summary(merge(seconds, 'counts'))}"

@@ -12,10 +12,13 @@ from functools import cached_property
 from http.client import HTTPException
 from pathlib import Path
 
-NODE_ROLES = ["metadata", "journal", "store", "controller", "anchor", "executor"]
+import ageing
+
+NODE_ROLES = ["metadata", "journal", "store", "controller", "anchor", "executor", "nursery"]
 ROLES = [*NODE_ROLES, "lab", "watch"]
 REPEATABLE_ROLES = ["journal", "store", "anchor", "executor"]
 LAB_RUNS_FOR_S = 86_400
+NURSERY_PORT = 7490
 CONTROLLER_METRICS_PORT = 9400
 ANCHOR_METRICS_PORT = 9500
 SCRIPTS = Path(__file__).resolve().parent
@@ -66,7 +69,7 @@ def read_hosts(path):
     return hosts
 
 
-def pack(path, hosts_file, workloads, binaries):
+def pack(path, hosts_file, workloads, binaries, settings):
     """Packing again replaces the code, the hosts and the workloads. Keys stay, so machines can restart one by one."""
     repository, path = SCRIPTS.parent.parent, path.resolve()
     shutil.copytree(SCRIPTS, path / "fleet", dirs_exist_ok=True, ignore=shutil.ignore_patterns("__pycache__"))
@@ -81,6 +84,7 @@ def pack(path, hosts_file, workloads, binaries):
         shutil.copy(workload, path / "guests" / name / "workload.json")
         packed[name] = lang
     (path / "workloads.json").write_text(json.dumps(packed))
+    (path / "settings.json").write_text(json.dumps(settings))
     if unknown := {host.workload for host in read_hosts(hosts_file)} - {"", *packed}:
         raise SystemExit(f"error: labs have the workloads {unknown}\n  help: pack those too")
 
@@ -89,7 +93,7 @@ def pack(path, hosts_file, workloads, binaries):
             (path / name).touch(mode=0o600)
             (path / name).write_text(secrets.token_hex(32))
     for host in read_hosts(hosts_file):
-        roles = ",".join(role for role in host.roles if role in NODE_ROLES)
+        roles = ",".join({role.replace("nursery", "executor") for role in host.roles if role in NODE_ROLES})
         if roles:
             certs = [path / "driftwood", "certs", path / "pki", "--role", roles, host.name]
             subprocess.run(certs, check=True, capture_output=True)
@@ -103,6 +107,8 @@ class Kit:
         if not (self.path / "hosts").exists():
             raise SystemExit("error: this is not in a kit\n  help: run `pack`, and then `python3 KIT/fleet`")
         self.hosts = read_hosts(self.path / "hosts")
+        self.settings = json.loads((self.path / "settings.json").read_text())
+        self.executors = self.nodes("executor")
 
     def host(self, name):
         found = next((host for host in self.hosts if host.name == name), None)
@@ -162,9 +168,9 @@ class Kit:
         except (OSError, HTTPException):
             return ""
 
-    def programs(self) -> list[dict]:
+    def programs(self, usage: bool = True) -> list[dict]:
         """All of them, if there is an answer. `ps` would list every anchor's URL too."""
-        answers = (self.get(f"{api}/v1/programs?urls=false&usage=true", 10) for api in self.api().split(","))
+        answers = (self.get(f"{api}/v1/programs?urls=false&usage={str(usage).lower()}", 10) for api in self.api().split(","))
         return json.loads(next(filter(None, answers), "[]"))
 
     def node_command(self, host, role, index, directory):
@@ -179,23 +185,39 @@ class Kit:
             "anchor": ["--listen", f"{at}:{8000 + 2 * index}", "--link-listen", f"{at}:{8001 + 2 * index}", "--insecure"]
             + ["--metrics-listen", f"{at}:{ANCHOR_METRICS_PORT + index}"],
             "executor": ["--listen", f"{at}:{7400 + index}"],
+            "nursery": ["--listen", f"{at}:{NURSERY_PORT}", *ageing.nursery_flags(self.settings["point_ms"])],
         }[role]
         flags += host.flags if role == ("executor" if "executor" in host.roles else host.roles[0]) else []
-        identity = ["--name", host.nodes(role)[index], "--rack", host.rack, "--advertise", host.name]
-        return [self.path / "driftwood", "node", role, *identity, "--dir", directory, *flags]
+        kind, rack = ("executor", ageing.NURSERY_RACK) if role == "nursery" else (role, host.rack)
+        identity = ["--name", host.nodes(role)[index], "--rack", rack, "--advertise", host.name]
+        return [self.path / "driftwood", "node", kind, *identity, "--dir", directory, *flags]
+
+    def share(self, host: Host) -> tuple[str, int]:
+        """The workload of its lab, and how many programs that has. The labs of a workload share those between them."""
+        first = next(iter(json.loads((self.path / "workloads.json").read_text())))
+        name = host.workload or first
+        sharing = [it.name for it in self.hosts if "lab" in it.roles and (it.workload or first) == name]
+        programs = json.loads((self.path / "guests" / name / "workload.json").read_text())["programs"]
+        return name, len(range(sharing.index(host.name), programs, len(sharing)))
+
+    def old_apps(self) -> list[ageing.App]:
+        """Those whose programs `age` gathers in some racks."""
+        shares = enumerate(self.share(self.host(it)) for it in self.having("lab"))
+        module = lambda name: next((self.path / "guests" / name).glob("*.wasm"))
+        old = ((f"lab{index}", module(name), count) for index, (name, count) in shares if name == self.settings["old"])
+        return [ageing.App(app, module, [f"{app}-{it}" for it in range(count)]) for app, module, count in old]
 
     def lab_command(self, host, logs):
-        """The labs of a workload share its programs between them, and run until they are told to finish."""
+        """It runs until it is told to finish."""
         packed = json.loads((self.path / "workloads.json").read_text())
-        workload_of = lambda name: self.host(name).workload or next(iter(packed))
-        labs, name = self.having("lab"), workload_of(host.name)
-        sharing, folder = [it for it in labs if workload_of(it) == name], self.path / "guests" / name
-        index, workload = labs.index(host.name), json.loads((folder / "workload.json").read_text())
+        (name, programs), index = self.share(host), self.having("lab").index(host.name)
+        folder = self.path / "guests" / name
         flags = {
             "--api": self.api(first=index),
             "--app": f"lab{index}",
-            "--programs": len(range(sharing.index(host.name), workload["programs"], len(sharing))),
-            "--seed": workload["seed"] + index,
+            "--programs": programs,
+            "--seed": json.loads((folder / "workload.json").read_text())["seed"] + index,
+            "--history": ageing.KEEP,
             "--duration": LAB_RUNS_FOR_S,
             "--module": folder,
             "--corpus": folder,

@@ -77,10 +77,11 @@ def identity(pid):
     return None if state == "Z" else f"{pid} {fields[18]} {boot}"
 
 
-def stop(logs):
-    for pid_file in logs.glob("*.pid"):
-        # The sampler has children to end.
-        Process(logs, pid_file.stem).end(signal.SIGTERM if pid_file.stem == "machine" else signal.SIGKILL)
+def stop(logs, name):
+    for pid_file in logs.glob(f"{name}.pid"):
+        # The sampler has children to end, and an executor of the nursery hands over what it still has.
+        is_gentle = pid_file.stem == "machine" or name == "nursery"
+        Process(logs, pid_file.stem).end(signal.SIGTERM if is_gentle else signal.SIGKILL)
 
 
 def drop_cache(directory):

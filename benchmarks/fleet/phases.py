@@ -15,7 +15,7 @@ import stacks
 from sampler import COLUMNS, CPU
 from watch import VITALS
 
-# Answers that began at the last pace take this long to end.
+# Answers that began at a pace of 1 take this long to end.
 PACE_SETTLES_S = 10
 # A fault's first moments are no part of the calm that follows.
 FAULT_S = 15
@@ -39,8 +39,10 @@ class Phase:
 
 def first_phases(run: Any) -> Iterator[Phase]:
     host_of = run.lab_hosts
-    loading = min((at for at, _ in run.noted("loading")), default=run.began)
-    yield Phase("starts, by lab", loading, {host_of[app]: it["began_unix_s"] for app, it in run.labs.items()})
+    young = [at for at, app in run.noted("loading") if app not in run.old_apps]
+    loading = min(young or [at for at, _ in run.noted("loading")], default=run.began)
+    yield from (Phase("ageing", it["from"], {}, at) for at, it in run.noted("aged"))
+    yield Phase("starts, by lab", loading, {host_of[app]: it["began_unix_s"] for app, it in run.labs.items() if it["began_unix_s"] > loading})
     yield Phase("first checkpoints, by program", loading, run.checkpoints_after(0))
     paced_at = min((at for at, _ in run.noted("pace") if at > run.began), default=run.began)
     yield Phase("a checkpoint under load, by program", paced_at, run.checkpoints_after(paced_at))
@@ -75,15 +77,20 @@ def standbys_ready(run: Any, start: float, end: float) -> dict[str, float]:
 
 def calm_phases(run: Any, faults: list[Any]) -> Iterator[Phase]:
     """A stretch for each pace, before and after each fault."""
-    paces = {0.0: "pace 1.0"}
+    paces = {0.0: 1.0}
     for at, factor in run.noted("pace"):
-        if f"pace {factor}" != paces[max(paces)]:
-            paces[at] = f"pace {factor}"
-    breaks = [(run.began, 0), *((at, PACE_SETTLES_S) for at in paces if at > run.began), *((it.at - 1, FAULT_S) for it in faults)]
-    for (start, rest_s), (end, _) in pairwise([*sorted(breaks), (run.ended, 0)]):
-        if min(end, run.ended) - start - rest_s >= 5:
-            pace = paces[max(at for at in paces if at <= start)]
-            yield Phase(f"calm at {pace}", start + rest_s, {}, min(end, run.ended))
+        if factor != paces[max(paces)]:
+            paces[at] = factor
+    breaks = [(run.began, 0.0), *((it.at - 1, FAULT_S) for it in faults)]
+    breaks += [(at, PACE_SETTLES_S / paces[before]) for before, at in pairwise(paces) if at > run.began]
+    # Ageing and levelling are ours, and no calm.
+    ours = [(it["from"], at) for kind in ["aged", "levelled"] for at, it in run.noted(kind)]
+    calm_from = run.began
+    for start, end in sorted([*((at, at + rest_s) for at, rest_s in breaks), *ours, (run.ended, run.ended)]):
+        if min(start, run.ended) - calm_from >= 5:
+            pace = paces[max(at for at in paces if at <= calm_from)]
+            yield Phase(f"calm at pace {pace}", calm_from, {}, min(start, run.ended))
+        calm_from = max(calm_from, end)
 
 
 def describe_vitals(run: Any, start: float, end: float) -> Iterator[str]:
@@ -105,8 +112,8 @@ def describe_vitals(run: Any, start: float, end: float) -> Iterator[str]:
                 columns[f"{key} MB/s"].append(rate[f"{key}_bytes"] / 1e6)
     cells = (f"{name} {statistics.median(it):.4g} ({max(it):.4g})" for name, it in columns.items())
     yield f"  the median executor (and the highest): {'; '.join(cells)}"
-    events = [it for _, it in run.noted("event") if start <= it["at_ms"] / 1000 <= end]
-    yield f"  {sum(': moved ' in it['text'] for it in events)} moves"
+    reasons = Counter(text.rpartition(": ")[2] for at, text in run.moves if start <= at <= end)
+    yield f"  {reasons.total()} moves{''.join(f'; {count} {reason}' for reason, count in reasons.most_common())}"
 
 
 def totals(lines: Iterable[Any], start: float, end: float) -> Counter[str]:
@@ -143,8 +150,8 @@ def describe_threads(lines: dict[str, list[Any]]) -> Iterator[str]:
 
 def describe_stacks(run: Any, hosts: Iterable[str], start: float, end: float) -> Iterator[str]:
     counts: Counter[str] = Counter()
-    for line in run.stacks:
-        if line["host"] in hosts and start - 1 < line["at"] < end:
+    for line in run.stacks_between(start - 1, end):
+        if line["host"] in hosts:
             counts.update(line["samples"])
     roles: dict[str, Counter[str]] = defaultdict(Counter)
     for key, count in counts.items():
@@ -159,10 +166,9 @@ def describe_stacks(run: Any, hosts: Iterable[str], start: float, end: float) ->
 
 def describe_machines(run: Any, start: float, end: float) -> Iterator[str]:
     groups: dict[str, dict[str, list[Any]]] = defaultdict(lambda: defaultdict(list))
-    kind_of = {host.name: ",".join(host.roles) for host in run.kit.hosts}
-    for line in run.machines:
-        if start - 2 < line["at"] < end + 3:
-            groups[kind_of[line["host"]]][line["host"]].append(line)
+    kind_of = {host.name: ",".join(it for it in host.roles if it != "nursery") for host in run.kit.hosts}
+    for line in run.machines_between(start - 2, end + 3):
+        groups[kind_of[line["host"]]][line["host"]].append(line)
     for kind, lines in sorted(groups.items()):
         each = {host: totals(own, start, end) for host, own in lines.items()}
         both = sum(each.values(), Counter[str]())
@@ -183,7 +189,7 @@ def describe_last(run: Any, phase: Phase) -> Iterator[str]:
     for name in sorted(phase.finished, key=phase.finished.__getitem__)[-LAST_SHOWN:]:
         if name in host_of:
             end = min(phase.finished[name], run.ended)
-            own = totals(run.by_host[host_of[name]], phase.began, end)
+            own = totals(run.lines_of(host_of[name], phase.began, end + 2), phase.began, end)
             shares = ", ".join(f"{it} {own[it] / own['all']:.0%}" for it in ["busy", "iowait", "steal"])
             yield f"  late: {name} at {phase.finished[name] - phase.began:.2f} s, whose machine had {shares}"
 
@@ -205,7 +211,7 @@ def describe_phase(run: Any, phase: Phase) -> Iterator[str]:
 
 def describe_course(run: Any) -> Iterator[str]:
     yield f"Every {STEP_S} s: delays in ms, the worst wait that began then, moves, and the executors' median and highest load"
-    moved = [it["at_ms"] / 1000 for _, it in run.noted("event") if ": moved " in it["text"]]
+    moved = [at for at, text in run.moves if not text.endswith("migrated")]
     worst: dict[int, float] = defaultdict(float)
     for wait in run.waits:
         step = int((wait.began - run.began) // STEP_S)
@@ -219,8 +225,12 @@ def describe_course(run: Any) -> Iterator[str]:
         yield f"{step * STEP_S:5} s{next(delays.describe(run, start, end))}; {cells}"
 
 
-def describe(run: Any, faults: list[Any]) -> list[Iterator[str]]:
+def all_of(run: Any, faults: list[Any]) -> list[Phase]:
     found = [*first_phases(run), *calm_phases(run, faults)]
     for fault, next_at in zip(faults, [*(it.at for it in faults[1:]), run.ended], strict=False):
         found += [it for it in fault_phases(run, fault, next_at) if it.finished]
-    return [describe_course(run), *(describe_phase(run, it) for it in sorted(found, key=lambda it: it.began))]
+    return sorted(found, key=lambda it: it.began)
+
+
+def describe(run: Any, faults: list[Any]) -> list[Iterator[str]]:
+    return [describe_course(run), *(describe_phase(run, it) for it in all_of(run, faults))]

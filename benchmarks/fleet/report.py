@@ -5,14 +5,17 @@ import json
 import math
 import multiprocessing
 import statistics
+from bisect import bisect_left
 from collections import defaultdict, namedtuple
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cache
+from operator import attrgetter, itemgetter
 
 import phases
+import summary
 
 FIRST_S, FOLLOWED_S = 10, 120
-STALL_BEGINS_WITHIN_S = 2
 # A fault's time is taken from the controller, if it last heard of a victim this close to the time given.
 TIME_KNOWN_WITHIN_S = 15
 # The lab lists no shorter waits.
@@ -44,34 +47,81 @@ class Fault:
     failovers: list = field(default_factory=list)
 
 
+def between(items, start, end, key=itemgetter("at")):
+    """They are in order."""
+    return items[bisect_left(items, start, key=key) : bisect_left(items, end, key=key)]
+
+
 class Run:
+    """Its lists are in order of time, since each section needs only a short stretch of millions of lines."""
+
     def __init__(self, kit, directories):
-        find = lambda pattern: sorted(path for it in directories for path in it.rglob(pattern))
-        self.kit = kit
-        self.labs = {path.stem: json.loads(path.read_text()) for path in find("lab*.json") if path.stat().st_size}
+        self.kit, self.directories = kit, directories
+        self.labs = {path.stem: json.loads(path.read_text()) for path in self.find("lab*.json") if path.stat().st_size}
         if not self.labs:
             raise SystemExit("error: there is no lab's report\n  help: run `finish` on the labs' machines first")
-        self.machines = list(lines(find("machine.jsonl")))
+        self.lab_hosts = {f"lab{index}": host for index, host in enumerate(kit.having("lab"))}
+        self.old_apps = {it.name for it in kit.old_apps()}
+        self.history = self.read("cluster.jsonl")
+        self.began = max(lab["began_unix_s"] for lab in self.labs.values())
+        self.ended = min(lab["began_unix_s"] + lab["duration_s"] for lab in self.labs.values())
+        self.programs, self.waits, self.seconds = [], [], []
+        for app, lab in self.labs.items():
+            names, began = [f"{app}-{index}" for index in range(lab["programs"])], lab["began_unix_s"]
+            self.programs += names
+            self.waits += [Wait(ms, began + due_ms / 1000, names[at], kind) for at, due_ms, ms, kind in lab.pop("long_waits")]
+            self.seconds += [it | {"at": began + it["at_s"], "lab": app} for it in lab["timeline"]]
+        self.waits.sort(key=attrgetter("began"))
+        self.seconds.sort(key=itemgetter("at"))
+        self.longest_wait_s = max((it.ms for it in self.waits), default=0) / 1000
+        self.events = list({(it["at_ms"], it["serial"]): it for _, it in self.noted("event")}.values())
+        self.moves = [(it["at_ms"] / 1000, it["text"]) for it in self.events if it["text"].endswith("migrated") or ": moved " in it["text"]]
+        latest = {(it["subject"], it["serial"]): it for it in self.events if it["failover"]}
+        self.failovers = [it["failover"] | {"executor": it["subject"], "text": it["text"]} for it in latest.values()]
+
+    def read_machines(self):
+        """It is most of the logs."""
+        self.machines, self.leaders, self.hops, self.stacks = (self.read(f"{it}.jsonl") for it in ["machine", "leader", "hops", "stacks"])
         self.by_host = defaultdict(list)
         for line in self.machines:
             self.by_host[line["host"]].append(line)
-        self.leaders = sorted(lines(find("leader.jsonl")), key=lambda it: it["at"])
-        self.lab_hosts = {f"lab{index}": host for index, host in enumerate(kit.having("lab"))}
-        self.hops = list(lines(find("hops.jsonl")))
-        self.stacks = list(lines(find("stacks.jsonl")))
-        self.history = sorted(lines(find("cluster.jsonl")), key=lambda it: it["at"])
-        self.began = max(lab["began_unix_s"] for lab in self.labs.values())
-        self.ended = min(lab["began_unix_s"] + lab["duration_s"] for lab in self.labs.values())
-        self.waits = [
-            Wait(ms, lab["began_unix_s"] + due_ms / 1000, f"{app}-{harness}", kind)
-            for app, lab in self.labs.items()
-            for harness, due_ms, ms, kind in lab["long_waits"]
-        ]
-        latest = {(event["at_ms"], event["subject"]): event for _, event in self.noted("event") if event["failover"]}
-        self.failovers = [it["failover"] | {"executor": it["subject"], "text": it["text"]} for it in latest.values()]
 
+    def find(self, pattern):
+        return sorted(path for it in self.directories for path in it.rglob(pattern))
+
+    def read(self, name):
+        return sorted(lines(self.find(name)), key=itemgetter("at"))
+
+    @cache
     def noted(self, kind):
         return [(it["at"], it[kind]) for it in self.history if kind in it]
+
+    def waits_between(self, start, end, under_way=False):
+        """Those that began in a stretch, and if so asked those that were under way at its start."""
+        waits = between(self.waits, start - under_way * self.longest_wait_s, end, attrgetter("began"))
+        return [it for it in waits if start <= it.began + it.ms / 1000] if under_way else waits
+
+    def seconds_between(self, start, end):
+        return between(self.seconds, start, end)
+
+    def machines_between(self, start, end):
+        return between(self.machines, start, end)
+
+    def lines_of(self, host, start, end):
+        return between(self.by_host[host], start, end)
+
+    def stacks_between(self, start, end):
+        return between(self.stacks, start, end)
+
+    def rate(self, start, end):
+        """Of events, in all labs together."""
+        return statistics.fmean([it["events"] for it in self.seconds_between(start, end)] or [0]) * len(self.labs)
+
+    def victims(self, fault):
+        """The listing of owners may be seconds old, so it only stands in for what the leader has not told."""
+        told = {it["name"] for failover in fault.failovers for it in failover["recovered"]}
+        whole = {it["executor"] for it in fault.failovers if len(it["recovered"]) >= it["programs"]}
+        return told | {name for name, owner in self.owners(fault.at).items() if owner in fault.executors - whole}
 
     def read_faults(self, text):
         """Each takes its failovers out of the run's."""
@@ -87,7 +137,10 @@ class Run:
             yield fault
 
     def owners(self, at):
-        return {name: owner for noted, changed in self.noted("owners") if noted <= at for name, owner in changed.items()}
+        found = {}
+        for _, changed in between(self.noted("owners"), 0, at, itemgetter(0)):
+            found |= changed
+        return found
 
     def checkpoints_after(self, start: float) -> dict[str, float]:
         """When each program was first seen with a checkpoint that the last listing before `start` did not show."""
@@ -99,9 +152,7 @@ class Run:
         return found
 
     def worst(self, start, end, is_counted=lambda program: True, under_way=False):
-        """Of the waits that began in a stretch, and if so asked of those that were under way at its start."""
-        reaches = lambda it: it.began + (it.ms / 1000 if under_way else 0)
-        waits = [it for it in self.waits if start <= reaches(it) and it.began < end and is_counted(it.program)]
+        waits = [it for it in self.waits_between(start, end, under_way) if is_counted(it.program)]
         if not waits:
             return f"under {LISTED_MS} ms"
         worst, users = max(waits), len({it.program for it in waits if it.ms >= 500})
@@ -112,9 +163,8 @@ class Run:
     def strain(self, start, end):
         """Of any machine in five seconds."""
         by_host = {}
-        for line in self.machines:
-            if start <= line["at"] <= end:
-                by_host.setdefault(line["host"], []).append(line)
+        for line in self.machines_between(start, end):
+            by_host.setdefault(line["host"], []).append(line)
         peaks = [max(((peak(it, key), host) for host, it in by_host.items()), default=(0, "-")) for key in KEYS]
         return ", ".join(f"{key} {percent:.0f}% on {host}" for key, (percent, host) in zip(KEYS, peaks))
 
@@ -129,19 +179,14 @@ class Run:
         return f"after {at - fault.at:.0f} s" if at else f"NOT within {end - fault.at:.0f} s"
 
     def delays(self, start, end):
-        seconds = [
-            second
-            for lab in self.labs.values()
-            for second in lab["timeline"]
-            if start <= lab["began_unix_s"] + second["at_s"] < end
-        ]
+        seconds = self.seconds_between(start, end)
         p50, p99 = (statistics.median(it[key] for it in seconds) for key in ["p50_ms", "p99_ms"])
-        rate = statistics.mean(it["events"] for it in seconds) * len(self.labs)
-        return f"{rate:.0f} events/s, and in the median second p50 {p50:.1f} ms and p99 {p99:.1f}"
+        return f"{self.rate(start, end):.0f} events/s, and in the median second p50 {p50:.1f} ms and p99 {p99:.1f}"
 
 
 def peak(lines, key):
-    return max(statistics.fmean(it[key] for it in lines[at : at + 5]) for at in range(max(1, len(lines) - 4)))
+    values = [it[key] for it in lines]
+    return max(sum(values[at : at + 5]) for at in range(max(1, len(values) - 4))) / min(5, len(values))
 
 
 def describe_failover(failover):
@@ -158,21 +203,13 @@ def describe_failover(failover):
 
 
 def describe_fault(run, fault, next_at):
-    victims = {name for name, owner in run.owners(fault.at).items() if owner in fault.executors}
-    victims |= {it["name"] for failover in fault.failovers for it in failover["recovered"]}
+    victims = run.victims(fault)
     paced_at = min((at for at, _ in run.noted("pace") if at > fault.at + FIRST_S), default=next_at)
     first, end = fault.at + FIRST_S, min(fault.at + FOLLOWED_S, next_at, paced_at)
     yield f"{fault.at - run.began:.1f} s: {fault.label}, {len(victims)} victims"
     for who, is_counted in [("victims", victims.__contains__), ("bystanders", lambda it: it not in victims)]:
         yield f"  {who:10}  first {FIRST_S} s: {run.worst(fault.at, first, is_counted, under_way=True)}"
         yield f"  {'':10}  to {end - fault.at:.0f} s:   {run.worst(first, end, is_counted)}"
-    longest = dict.fromkeys(victims, 0)
-    for wait in run.waits:
-        if wait.program in victims and fault.at <= wait.began + wait.ms / 1000 and wait.began < fault.at + STALL_BEGINS_WITHIN_S:
-            longest[wait.program] = max(longest[wait.program], wait.ms)
-    if stalls := sorted(longest.values()):
-        shares = ", ".join(f"{it:.0%} {stalls[math.ceil(it * len(stalls)) - 1]}" for it in [0.5, 0.9, 0.99, 1])
-        yield f"  victims' stalls that began by {STALL_BEGINS_WITHIN_S} s, ms: {shares}"
     yield from (f"  {line}" for failover in fault.failovers for line in describe_failover(failover))
     yield f"  every program had a standby again {run.protected_again(fault, next_at)}"
     yield f"  first {FIRST_S} s: {run.strain(fault.at, first)}; later: {run.strain(first, end)}"
@@ -198,7 +235,7 @@ def describe_rest(run, faults):
 def describe_machines(run):
     yield f"{'':16}busy, %: mean peak  steal: mean peak  least free, MB: memory, disks"
     for host in run.kit.hosts:
-        own = [it for it in run.by_host[host.name] if run.began <= it["at"] <= run.ended]
+        own = run.lines_of(host.name, run.began, run.ended)
         if own:
             busy, steal = (f"{statistics.fmean(it[key] for it in own):5.0f}{peak(own, key):5.0f}" for key in ["busy", "steal"])
             disks = " ".join(f"{min(free):6}" for free in zip(*(it["disk_free_mb"] for it in own)))
@@ -228,20 +265,28 @@ def text_of(section: int) -> str:
     return "\n".join(sections[section])
 
 
-def report(kit, directories, faults_text):
+def report(kit, directories, faults_text, is_brief):
     """Returns whether every promise was kept."""
     # Millions of objects are read and none is freed, so collections would only walk them again and again.
     gc.disable()
     run = Run(kit, directories)
     faults = sorted(run.read_faults(faults_text), key=lambda it: it.at)
-    sections.append(describe_labs(run))
+    print(f"Times count from {run.began:.0f}, when every lab was running.\n")
+    for section in [summary.checks(run), summary.losses(run, faults), summary.stretches(run, faults)]:
+        print(*section, "", sep="\n", flush=True)
+    has_passed = len(run.labs) == len(kit.having("lab")) and all(lab["passed"] for lab in run.labs.values())
+    if is_brief:
+        print(*([] if has_passed else describe_labs(run)), sep="\n")
+        return has_passed
+    run.read_machines()
+    sections.extend([summary.where_the_time_goes(run, faults), describe_labs(run)])
     sections.extend(describe_fault(run, *pair) for pair in zip(faults, [it.at for it in faults[1:]] + [run.ended]))
     for failover in run.failovers:
         at = failover["last_heard_at_ms"] / 1000
         if at < run.ended:
             sections.append([f"{at - run.began:.1f} s: NO FAULT EXPLAINS that {failover['executor']} {failover['text']}"])
     sections.extend([describe_rest(run, faults), describe_machines(run), *phases.describe(run, faults)])
-    print(f"Times count from {run.began:.0f}, when every lab was running.\n")
     with multiprocessing.get_context("fork").Pool(SECTIONS_AT_ONCE) as pool:
-        print("\n\n".join(pool.map(text_of, range(len(sections)), chunksize=1)))
-    return len(run.labs) == len(kit.having("lab")) and all(lab["passed"] for lab in run.labs.values())
+        for text in pool.imap(text_of, range(len(sections))):
+            print(text, "", sep="\n", flush=True)
+    return has_passed
