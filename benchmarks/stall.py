@@ -45,7 +45,7 @@ from stall_faults import (
     Programs,
     Throttle,
     chill,
-    complicated,
+    complicate,
     first_victims,
     most_common,
 )
@@ -189,8 +189,8 @@ def follow(programs: Programs, fault_at: float, seconds: float) -> Figures:
     return figures
 
 
-def trace_failovers(events: list[Any], fault_at: float) -> dict[str, Any]:
-    """Prints where the time went, and returns each victim's last recovery."""
+def trace_failovers(events: list[Any], fault_at: float, lost: set[str]) -> dict[str, Any]:
+    """Prints where the time went, and returns each victim's last recovery. If machines were lost, only theirs are victims."""
     victims: dict[str, Any] = {}
     for event in filter(lambda it: it["failover"], events):
         it = event["failover"]
@@ -206,7 +206,7 @@ def trace_failovers(events: list[Any], fault_at: float) -> dict[str, Any]:
             steps = (f"{step} {victim['recovery'][step + '_us'] // 1000}" for step in STEPS)
             where = f"{victim['name']} on {victim['executor']}"
             print(f"    {where} at {victim['running_ms']}: {', '.join(steps)}")
-        if event["at_ms"] / 1000 >= fault_at:
+        if event["at_ms"] / 1000 >= fault_at and (event["subject"] in lost or not lost):
             victims |= {victim["name"]: victim for victim in recovered}
     return victims
 
@@ -276,33 +276,33 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
     if args.cold_disks:
         chill(work / "disk")
     doomed = first_victims(case.fault, programs)
-    with complicated(case.complications, programs, doomed, args.paused_percent):
-        if "store" in case.complications:
-            cluster.freeze(*cluster.topology.names("s"))
-        first_term, journal_mb, fault_at = term(cluster), cluster.sent_mb("j"), time.time()
-        if doomed:
-            cluster.cut_power(*doomed)
-        if case.fault == "second":
-            gap = float(case.n or 5)
-            time.sleep(max(0, gap - 0.5))
-            busiest = most_common(it["executor"] for it in programs.inspect())
-            time.sleep(max(0, fault_at + gap - time.time()))
-            cluster.cut_power(busiest)
-        elif case.fault == "slow":
-            Throttle(work.name).hold(cluster.processes("e0"), float(case.n or 25))
-            say(f"e0 has {case.n or 25}% of a core")
-        elif case.fault == "requests":
-            s3.take_counts()
-            time.sleep(60 * args.count_for)
-            counts = s3.take_counts()
-            say(f"requests in {args.count_for:g} minutes: {dict(counts)}")
-            figures["requests"] = counts.total() / args.count_for / args.programs
+    complicate(case.complications, programs, doomed, args.paused_percent)
+    if "store" in case.complications:
+        cluster.freeze(*cluster.topology.names("s"))
+    first_term, journal_mb, fault_at = term(cluster), cluster.sent_mb("j"), time.time()
+    if doomed:
+        cluster.cut_power(*doomed)
+    if case.fault == "second":
+        gap = float(case.n or 5)
+        time.sleep(max(0, gap - 0.5))
+        busiest = most_common(it["executor"] for it in programs.inspect())
+        time.sleep(max(0, fault_at + gap - time.time()))
+        cluster.cut_power(busiest)
+    elif case.fault == "slow":
+        Throttle(work.name).hold(cluster.processes("e0"), float(case.n or 25))
+        say(f"e0 has {case.n or 25}% of a core")
+    elif case.fault == "requests":
+        s3.take_counts()
+        time.sleep(60 * args.count_for)
+        counts = s3.take_counts()
+        say(f"requests in {args.count_for:g} minutes: {dict(counts)}")
+        figures["requests"] = counts.total() / args.count_for / args.programs
 
-        figures |= follow(programs, fault_at, args.follow or (30 if case.fault == "slow" else 10))
+    figures |= follow(programs, fault_at, args.follow or (30 if case.fault == "slow" else 10))
     figures |= {"terms": term(cluster) - first_term, "journal": cluster.sent_mb("j") - journal_mb}
     events = cluster.ask("events") or []
     (work / "events.json").write_text(json.dumps(events))
-    victims = trace_failovers(events, fault_at)
+    victims = trace_failovers(events, fault_at, cluster.lost)
     if args.points is not None:
         figures["gaps"] = sum("gap in its history" in it["text"] for it in events)
     if victims:

@@ -7,7 +7,7 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -31,7 +31,7 @@ COMPLICATIONS = {
     "slow": "two of the other executors are paused for a part of every 100 ms, as by a busy host",
     "moves": "programs are being moved between executors at random, six at a time",
 }
-# The last two begin so long before the fault.
+# The last two begin so long before the fault, and end as long after it.
 COMPLICATED_FOR_S = 8
 MOVES_AT_ONCE = 6
 PAUSE_EVERY_S = 0.1
@@ -121,9 +121,8 @@ def first_victims(fault: str, programs: Programs) -> tuple[str, ...]:
     return ()
 
 
-@contextlib.contextmanager
-def complicated(kinds: list[str], programs: Programs, doomed: tuple[str, ...], paused_percent: float) -> Iterator[None]:
-    """Those of the `COMPLICATIONS` that go on before, during and after the fault."""
+def complicate(kinds: list[str], programs: Programs, doomed: tuple[str, ...], paused_percent: float) -> None:
+    """Begins those of the `COMPLICATIONS` that go on by themselves, and returns when it is time for the fault."""
     cluster, is_over = programs.cluster, threading.Event()
     executors = cluster.topology.names("e")
 
@@ -147,10 +146,7 @@ def complicated(kinds: list[str], programs: Programs, doomed: tuple[str, ...], p
     for thread in threads:
         thread.start()
     time.sleep(COMPLICATED_FOR_S if threads else 0)
-    try:
-        yield
-    finally:
-        is_over.set()
+    threading.Timer(COMPLICATED_FOR_S, is_over.set).start()
 
 
 def chill(folder: Path) -> None:
