@@ -1,7 +1,8 @@
 //! Requests to single bookies, each with a time limit.
 //!
-//! A request has a connection to itself. So a large answer delays no other, and a request is
-//! cancelled by dropping it, which leaves nothing queued for a bookie that has stopped.
+//! Those that a seal or a failover waits for share one [`Express`] connection to each bookie. Any other
+//! has a connection to itself. So a large answer delays no other, and a request is cancelled by
+//! dropping it, which leaves nothing queued for a bookie that has stopped.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::connection::Connection;
+use crate::express::Express;
 use crate::proto::entry::Entry;
 use crate::proto::recovery::ReadOutcome;
 use crate::proto::wire::{Frame, IO_ERROR, Priority, Request, Response, Status};
@@ -32,11 +34,17 @@ pub async fn serves(transport: Arc<dyn Transport>, address: &str) -> bool {
 pub struct Bookies {
     transport: Arc<dyn Transport>,
     idle: Mutex<BTreeMap<Address, Vec<Connection>>>,
+    express: Mutex<BTreeMap<Address, Arc<Express>>>,
 }
 
 impl Bookies {
     pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self { transport, idle: Mutex::default() }
+        Self { transport, idle: Mutex::default(), express: Mutex::default() }
+    }
+
+    /// Dials each of `bookies` to which a seal would find no connection.
+    pub fn connect_ahead<'a>(&self, bookies: impl IntoIterator<Item = &'a str>) {
+        bookies.into_iter().for_each(|bookie| _ = self.express(bookie));
     }
 
     /// A new connection on which the bookie has answered. Connecting alone proves nothing, since
@@ -54,8 +62,7 @@ impl Bookies {
 
     /// Fences the ledger, and returns the bookie's last entry if it has an intact one.
     pub async fn fence(&self, bookie: &str, ledger: LedgerId) -> io::Result<Option<Entry>> {
-        let mut response =
-            self.call(bookie, &[Request::Fence.encode(ledger)], REQUEST_TIMEOUT).await?;
+        let mut response = self.call_express(bookie, ledger, &[Request::Fence]).await?;
         match response.status {
             Status::Ok => Ok(response.entries.pop().and_then(|last| Entry::decode(ledger, last))),
             Status::Missing => Ok(None),
@@ -71,10 +78,16 @@ impl Bookies {
         wanted: Range<u64>,
         priority: Priority,
     ) -> io::Result<ReadOutcome> {
-        self.read_unless_silent(bookie, ledger, wanted, priority, REQUEST_TIMEOUT).await
+        if priority == Priority::Bulk {
+            return self
+                .read_unless_silent(bookie, ledger, wanted, priority, REQUEST_TIMEOUT)
+                .await;
+        }
+        let response = self.call_express(bookie, ledger, &[read_of(&wanted, priority)]).await?;
+        read_outcome(ledger, wanted, response)
     }
 
-    /// The same, for a caller who bears less `silence`.
+    /// The same on a connection of its own, for a caller who bears only so much `silence`.
     pub async fn read_unless_silent(
         &self,
         bookie: &str,
@@ -83,17 +96,8 @@ impl Bookies {
         priority: Priority,
         silence: Duration,
     ) -> io::Result<ReadOutcome> {
-        let most = u32::try_from(wanted.end - wanted.start).unwrap_or(u32::MAX).min(BATCH_ENTRIES);
-        let request = Request::Read { first: wanted.start, most, priority }.encode(ledger);
-        let response = self.call(bookie, &[request], silence).await?;
-        let check = |(stored, id)| Entry::decode(ledger, stored).filter(|entry| entry.id == id);
-        let intact: Vec<_> = response.entries.into_iter().zip(wanted).map_while(check).collect();
-        match response.status {
-            Status::Ok if intact.is_empty() => Ok(ReadOutcome::Damaged),
-            Status::Ok => Ok(ReadOutcome::Found(intact)),
-            Status::Missing => Ok(ReadOutcome::Missing),
-            status => Err(refusal(status)),
-        }
+        let request = read_of(&wanted, priority).encode(ledger);
+        read_outcome(ledger, wanted, self.call(bookie, &[request], silence).await?)
     }
 
     /// Returns once the bookie has synced all of `entries`, of which there is at least one.
@@ -104,10 +108,46 @@ impl Bookies {
         entries: &[Entry],
     ) -> io::Result<()> {
         let requests: Vec<_> = entries.iter().map(|e| Request::Restore(e).encode(ledger)).collect();
-        match self.call(bookie, &requests, REQUEST_TIMEOUT).await?.status {
-            Status::Ok => Ok(()),
-            status => Err(refusal(status)),
+        succeeded(&self.call(bookie, &requests, REQUEST_TIMEOUT).await?)
+    }
+
+    /// The same for the last few entries of a ledger that is being closed.
+    pub async fn write_back(
+        &self,
+        bookie: &str,
+        ledger: LedgerId,
+        tail: &[Entry],
+    ) -> io::Result<()> {
+        let requests = Vec::from_iter(tail.iter().map(Request::Restore));
+        succeeded(&self.call_express(bookie, ledger, &requests).await?)
+    }
+
+    /// The shared connection, and whether it has been opened just now.
+    fn express(&self, bookie: &str) -> (Arc<Express>, bool) {
+        let mut all = self.express.lock();
+        if let Some(express) = all.get(bookie).filter(|it| it.takes_requests()) {
+            return (express.clone(), false);
         }
+        let express = Arc::new(Express::open(self.transport.clone(), bookie.to_owned()));
+        all.insert(bookie.to_owned(), express.clone());
+        (express, true)
+    }
+
+    async fn call_express(
+        &self,
+        bookie: &str,
+        ledger: LedgerId,
+        requests: &[Request<'_>],
+    ) -> io::Result<Response> {
+        let (express, is_new) = self.express(bookie);
+        let responses = match express.ask(ledger, requests).await {
+            // The bookie may have restarted, or been cut off, while the connection lay idle.
+            Err(error) if !is_new && !is_unanswered(&error) => {
+                self.express(bookie).0.ask(ledger, requests).await
+            }
+            outcome => outcome,
+        };
+        Ok(verdict(responses?))
     }
 
     async fn call(
@@ -151,21 +191,52 @@ impl Bookies {
     }
 }
 
-/// Sends `requests`, awaits every answer, and returns the first that is not a success, or the last.
+fn read_of(wanted: &Range<u64>, priority: Priority) -> Request<'static> {
+    let most = u32::try_from(wanted.end - wanted.start).unwrap_or(u32::MAX).min(BATCH_ENTRIES);
+    Request::Read { first: wanted.start, most, priority }
+}
+
+fn read_outcome(
+    ledger: LedgerId,
+    wanted: Range<u64>,
+    response: Response,
+) -> io::Result<ReadOutcome> {
+    let check = |(stored, id)| Entry::decode(ledger, stored).filter(|entry| entry.id == id);
+    let intact: Vec<_> = response.entries.into_iter().zip(wanted).map_while(check).collect();
+    match response.status {
+        Status::Ok if intact.is_empty() => Ok(ReadOutcome::Damaged),
+        Status::Ok => Ok(ReadOutcome::Found(intact)),
+        Status::Missing => Ok(ReadOutcome::Missing),
+        status => Err(refusal(status)),
+    }
+}
+
+fn succeeded(response: &Response) -> io::Result<()> {
+    match response.status {
+        Status::Ok => Ok(()),
+        status => Err(refusal(status)),
+    }
+}
+
+/// The first answer that is not a success, or the last.
+fn verdict(responses: Vec<Response>) -> Response {
+    let graver =
+        |earlier: Response, later| if earlier.status == Status::Ok { later } else { earlier };
+    responses.into_iter().reduce(graver).expect("there was a request")
+}
+
+/// Sends `requests`, awaits every answer, and returns their [`verdict`].
 async fn exchange(
     connection: &mut Connection,
     requests: &[Frame],
     silence: Duration,
 ) -> io::Result<Response> {
     requests.iter().for_each(|request| connection.queue(request.clone()));
-    let mut verdict: Option<Response> = None;
+    let mut responses = Vec::new();
     for _ in requests {
-        let response = connection.response(silence).await;
-        let response =
-            response.ok_or_else(|| io::Error::new(ErrorKind::TimedOut, Unanswered))??;
-        verdict = verdict.filter(|earlier| earlier.status != Status::Ok).or(Some(response));
+        responses.push(connection.response(silence).await.ok_or_else(unanswered)??);
     }
-    Ok(verdict.expect("there was a request"))
+    Ok(verdict(responses))
 }
 
 /// The request's own time limit has passed. A socket that keepalive has ended is `TimedOut` too.
@@ -173,7 +244,11 @@ async fn exchange(
 #[error("timed out")]
 struct Unanswered;
 
-fn is_unanswered(error: &io::Error) -> bool {
+pub fn unanswered() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, Unanswered)
+}
+
+pub fn is_unanswered(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<Unanswered>())
 }
 
@@ -228,7 +303,7 @@ mod tests {
     async fn dials_after(idle: impl Stream) -> bool {
         let bookies = Bookies::new(Arc::new(Refusing));
         bookies.idle.lock().insert("bookie".into(), vec![Connection::new(Box::new(idle))]);
-        let outcome = bookies.fence("bookie", LedgerId::new(1)).await;
+        let outcome = bookies.read("bookie", LedgerId::new(1), 0..1, Priority::Bulk).await;
         outcome.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     }
 

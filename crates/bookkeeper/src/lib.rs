@@ -26,6 +26,7 @@ mod client;
 mod connection;
 mod create;
 mod error;
+mod express;
 mod named;
 mod proto;
 mod provenance;

@@ -196,7 +196,7 @@ impl Client {
         }
         let mut writes = FuturesUnordered::new();
         for bookie in ledger.last_ensemble().1 {
-            writes.push(async move { (bookie, self.bookies.restore(bookie, id, tail).await) });
+            writes.push(async move { (bookie, self.bookies.write_back(bookie, id, tail).await) });
         }
         let (mut synced, mut failures) = (0, Vec::new());
         while let Some((bookie, outcome)) = writes.next().await {

@@ -117,6 +117,10 @@ impl Ledgers for BookKeeper {
         self.0.reach(enough).await.is_ok()
     }
 
+    async fn stay_connected(&self) {
+        match self.0.stay_connected().await {}
+    }
+
     async fn warm_up(&self, nonce: u64) {
         match self.0.warm_up(nonce).await {}
     }

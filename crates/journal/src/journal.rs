@@ -214,6 +214,11 @@ impl Journal {
         self.ledgers.is_in_reach(|all| all).await
     }
 
+    /// Spares seals and reads the handshakes with journal nodes, for as long as it runs.
+    pub async fn stay_connected(self) {
+        self.ledgers.stay_connected().await;
+    }
+
     /// Makes the first seal and the first reads as quick as later ones, for as long as it runs.
     /// `nonce` must differ between calls.
     pub async fn warm_up(self, nonce: u64) {

@@ -118,6 +118,9 @@ pub trait Ledgers: Send + Sync + 'static {
         true
     }
 
+    /// Keeps connections to the servers open, if there are any. It may never return.
+    async fn stay_connected(&self) {}
+
     /// Keeps the servers ready for a seal, if they need that. It may never return.
     async fn warm_up(&self, _nonce: u64) {}
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::NamedLedgers;
-use crate::bookies::is_disk_error;
+use crate::bookies::{REQUEST_TIMEOUT, is_disk_error};
 use crate::proto::wire::Priority;
 use crate::{BookieState, Error, LedgerId};
 
@@ -36,7 +36,12 @@ pub enum Health {
 impl NamedLedgers {
     /// Asks the bookie at `address` how it is.
     pub async fn health(&self, address: &str) -> Health {
-        match self.client.bookies.read(address, DISK_TEST, 0..1, Priority::High).await {
+        // On a connection of its own, since these bookies take one request at a time from each.
+        let bookies = &self.client.bookies;
+        match bookies
+            .read_unless_silent(address, DISK_TEST, 0..1, Priority::High, REQUEST_TIMEOUT)
+            .await
+        {
             Ok(_) => Health::Sound,
             Err(error) if is_disk_error(&error) => Health::DiskFails,
             Err(_) => Health::Silent,

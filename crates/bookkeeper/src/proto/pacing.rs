@@ -91,7 +91,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::proto::wire::{Response, Status};
+    use crate::proto::wire::{Response, Status, Subject};
 
     /// One entry, sent at the returned time and kept from member 2.
     fn one_entry() -> (Pacing, Quorum, Instant) {
@@ -103,7 +103,8 @@ mod tests {
     }
 
     fn acknowledge(quorum: &mut Quorum, members: &[usize]) {
-        let response = Response { status: Status::Ok, entry_id: 0, entries: Vec::new() };
+        let subject = Subject::Add { ledger: 0, entry_id: 0 };
+        let response = Response { status: Status::Ok, subject, entries: Vec::new() };
         members.iter().for_each(|&member| quorum.handle_response(member, &response));
     }
 

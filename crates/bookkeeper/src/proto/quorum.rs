@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::acks_of;
 use super::entry::Entry;
-use super::wire::{Response, Status};
+use super::wire::{Response, Status, Subject};
 
 /// How often [`Quorum::handle_tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(500);
@@ -78,8 +78,9 @@ impl Quorum {
     pub fn handle_response(&mut self, member: usize, response: &Response) {
         let Member { is_live, acked, silent_ticks } = &mut self.members[member];
         self.is_fenced |= response.status == Status::Fenced;
-        *is_live &=
-            response.status == Status::Ok && response.entry_id == *acked && *acked < self.sent;
+        let is_next =
+            matches!(response.subject, Subject::Add { entry_id, .. } if entry_id == *acked);
+        *is_live &= response.status == Status::Ok && is_next && *acked < self.sent;
         if *is_live {
             *acked += 1;
             *silent_ticks = 0;
@@ -193,7 +194,8 @@ mod tests {
     }
 
     fn answer(quorum: &mut Quorum, member: usize, status: Status, entry_id: u64) {
-        quorum.handle_response(member, &Response { status, entry_id, entries: Vec::new() });
+        let subject = Subject::Add { ledger: 0, entry_id };
+        quorum.handle_response(member, &Response { status, subject, entries: Vec::new() });
     }
 
     #[test]

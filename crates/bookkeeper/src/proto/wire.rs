@@ -67,8 +67,29 @@ pub enum Priority {
 /// A request's bytes in two parts, so that a large payload is sent from where it lies.
 pub type Frame = [Bytes; 2];
 
+/// What an answer repeats of its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    Add { ledger: u64, entry_id: u64 },
+    Fence { ledger: u64 },
+    Read { ledger: u64, tag: u64 },
+}
+
 impl Request<'_> {
+    pub fn subject(self, LedgerId(ledger): LedgerId, tag: u64) -> Subject {
+        match self {
+            Self::Add(entry) | Self::Restore(entry) => Subject::Add { ledger, entry_id: entry.id },
+            Self::Fence => Subject::Fence { ledger },
+            Self::Read { .. } => Subject::Read { ledger, tag },
+        }
+    }
+
     pub fn encode(self, ledger: LedgerId) -> Frame {
+        self.encode_tagged(ledger, 0)
+    }
+
+    /// Only a read has room for the tag.
+    pub fn encode_tagged(self, ledger: LedgerId, tag: u64) -> Frame {
         let (op, flags, mut payload) = match self {
             Self::Add(entry) => (ADD, 0, entry.payload.clone()),
             Self::Restore(entry) => (ADD, FLAG_DESPITE_FENCE, entry.payload.clone()),
@@ -97,7 +118,7 @@ impl Request<'_> {
             Self::Read { first, most, .. } => {
                 frame.put_u64(ledger.0);
                 frame.put_u64(first);
-                frame.put_u64(0);
+                frame.put_u64(tag);
                 frame.put_u32(most);
                 frame.put_u64(BATCH_BYTES);
             }
@@ -122,7 +143,7 @@ pub enum Status {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
     pub status: Status,
-    pub entry_id: u64,
+    pub subject: Subject,
     /// As stored, and not checked yet.
     pub entries: Vec<Bytes>,
 }
@@ -161,19 +182,20 @@ impl Response {
             FENCED => Status::Fenced,
             code => Status::Refused(code),
         };
-        let (_ledger, entry_id) = (frame.try_get_u64()?, frame.try_get_u64()?);
-        let entries = match (version, op) {
-            (VERSION, ADD) => Vec::new(),
-            (VERSION, READ_ONE) => vec![frame],
-            (VERSION, READ_BATCH) => split_batch(frame)?,
+        let (ledger, entry_id) = (frame.try_get_u64()?, frame.try_get_u64()?);
+        let (subject, entries) = match (version, op) {
+            (VERSION, ADD) => (Subject::Add { ledger, entry_id }, Vec::new()),
+            (VERSION, READ_ONE) => (Subject::Fence { ledger }, vec![frame]),
+            (VERSION, READ_BATCH) => {
+                (Subject::Read { ledger, tag: frame.try_get_u64()? }, split_batch(frame)?)
+            }
             _ => return Err(Malformed),
         };
-        Ok(Self { status, entry_id, entries })
+        Ok(Self { status, subject, entries })
     }
 }
 
 fn split_batch(mut batch: Bytes) -> Result<Vec<Bytes>, Malformed> {
-    let _tag = batch.try_get_u64()?;
     let mut entries = Vec::new();
     while batch.has_remaining() {
         let size = batch.try_get_u32()? as usize;

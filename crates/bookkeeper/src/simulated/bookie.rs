@@ -5,13 +5,15 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Disk, Randomness, Request};
+use super::{Disk, Operation, Randomness, Request};
 use crate::{Bookie, BookieState, BootCount, Rack, Stream};
 
 const SOCKET_BYTES: usize = 64 << 10;
@@ -137,18 +139,35 @@ impl SimulatedBookie {
         Some(Box::new(near))
     }
 
+    /// A writer's entries are answered in order, and all else in any.
     async fn serve(self: Arc<Self>, mut stream: DuplexStream) -> io::Result<()> {
-        let mut received = BytesMut::new();
-        while stream.read_buf(&mut received).await? > 0 {
+        let (mut received, mut answers) = (BytesMut::new(), FuturesUnordered::new());
+        loop {
             while let Some(request) = Request::take(&mut received) {
-                self.wait_until(Instant::now() + self.random.latency()).await;
-                let (synced, mut response) = (Instant::now() + self.random.latency(), Vec::new());
-                self.host.lock().disk.answer(request, synced, &mut response);
-                self.wait_until(synced).await;
-                stream.write_all(&response).await?;
+                if matches!(request.operation, Operation::Add { despite_fence: false, .. }) {
+                    stream.write_all(&self.answer(request).await).await?;
+                } else {
+                    answers.push(self.answer(request));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(answer) = answers.next() => stream.write_all(&answer).await?,
+                read = stream.read_buf(&mut received) => if read? == 0 {
+                    // What was sent is carried out, though nobody listens.
+                    answers.count().await;
+                    return Ok(());
+                },
             }
         }
-        Ok(())
+    }
+
+    async fn answer(&self, request: Request) -> Vec<u8> {
+        self.wait_until(Instant::now() + self.random.latency()).await;
+        let (synced, mut response) = (Instant::now() + self.random.latency(), Vec::new());
+        self.host.lock().disk.answer(request, synced, &mut response);
+        self.wait_until(synced).await;
+        response
     }
 
     async fn wait_until(&self, time: Instant) {

@@ -27,6 +27,7 @@ pub struct Simulated {
     bookies: Vec<Arc<SimulatedBookie>>,
     ledgers: Mutex<BTreeMap<LedgerId, (Bytes, Version)>>,
     random: Arc<Randomness>,
+    dials: AtomicU64,
 }
 
 impl Simulated {
@@ -43,7 +44,7 @@ impl Simulated {
             .enumerate()
             .map(|(n, rack)| Arc::new(SimulatedBookie::new(n, rack, random.clone())))
             .collect();
-        Arc::new(Self { bookies, ledgers: Mutex::default(), random })
+        Arc::new(Self { bookies, ledgers: Mutex::default(), random, dials: AtomicU64::new(0) })
     }
 
     /// A new client of this cluster.
@@ -61,6 +62,11 @@ impl Simulated {
         self.ledgers.lock().len()
     }
 
+    /// How often clients have dialled a bookie.
+    pub fn dial_count(&self) -> u64 {
+        self.dials.load(Ordering::Relaxed)
+    }
+
     fn bookie(&self, address: &str) -> Option<&Arc<SimulatedBookie>> {
         self.bookies.iter().find(|bookie| bookie.describe().address == address)
     }
@@ -69,6 +75,7 @@ impl Simulated {
 #[async_trait]
 impl Transport for Simulated {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        self.dials.fetch_add(1, Ordering::Relaxed);
         self.random.delay().await;
         self.bookie(address)
             .and_then(|bookie| bookie.accept())

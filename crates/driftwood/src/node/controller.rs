@@ -191,6 +191,7 @@ impl Args {
             let cluster = joining.join_or_found(&stores.metadata, &stores.store).await?;
             tokio::spawn(stores.store.clone().keep_trying());
             stores.journal.require_marker(&marks::name(cluster));
+            tokio::spawn(stores.journal.clone().stay_connected());
             tokio::spawn(stores.journal.clone().warm_up(rand::random()));
             // As a task it shares a thread with its sessions, which then need not wake this one.
             let ended = tokio::spawn(controller.run(cluster)).await;

@@ -129,6 +129,7 @@ impl Args {
             let Some(cluster) = joined.transpose()? else { return Ok(()) };
             tokio::spawn(store.clone().keep_trying());
             journal.require_marker(&marks::name(cluster));
+            tokio::spawn(journal.clone().stay_connected());
             let executor = Executor {
                 cluster,
                 name: self.identity.name.clone(),

@@ -91,7 +91,9 @@ impl Node {
         let [_, op, ..] = request.get_u32().to_be_bytes();
         request.advance(if op == ADD { KEY.len() } else { 0 });
         let entry = request.clone();
-        let (key, mut body) = ((LedgerId::new(request.get_u64()), request.get_u64()), vec![0; 8]);
+        let key = (LedgerId::new(request.get_u64()), request.get_u64());
+        // A read's tag.
+        let mut body = request[..8].to_vec();
         let status = match (self.condition, op, self.entries.get(&key)) {
             (Condition::Dead, ..) => IO_ERROR,
             (Condition::Forgetful, ADD, _) => OK,
