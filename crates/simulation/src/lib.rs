@@ -37,6 +37,7 @@ mod scenario;
 mod second_loss;
 mod short_links;
 mod speech;
+mod staggered_return;
 mod stores;
 mod traces;
 mod trials;

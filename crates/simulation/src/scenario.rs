@@ -82,6 +82,8 @@ pub enum Scenario {
     LostHolders,
     /// A program's owner is lost while its new standbys lack the base, with the store out or not.
     SecondLoss,
+    /// All executors are lost, one is back before the others, and restores take seconds.
+    StaggeredReturn,
     /// Executors die, and the leader dies at one step or another of saving their programs.
     InterruptedFailovers,
     /// Controllers, the metadata or the store are out for long, which no live program may notice.
@@ -150,6 +152,7 @@ impl Scenario {
                 | Self::LastCopy(_)
                 | Self::LostHolders
                 | Self::SecondLoss
+                | Self::StaggeredReturn
                 | Self::InterruptedFailovers
                 | Self::Outages
                 | Self::RestartAtRackLoss
@@ -169,6 +172,7 @@ impl Scenario {
     fn tempo_ms(self) -> u64 {
         match self {
             Self::RandomOf(_) | Self::LastCopy(Risk::LateSave) => 20,
+            Self::StaggeredReturn => 1_000,
             Self::Changes | Self::ChangesAmidDamage | Self::ChangesOfLimits => {
                 chance::pick(&[20, 50, 100])
             }
@@ -184,6 +188,7 @@ impl Scenario {
             }
             Self::LostHolders | Self::QuietLinks | Self::LastCopy(Risk::FreshFork) => Some(5),
             Self::SecondLoss | Self::Trial(Trial::LongLists { .. }) => Some(6),
+            Self::StaggeredReturn => Some(crate::staggered_return::EXECUTORS),
             _ => None,
         }
     }
@@ -202,6 +207,8 @@ impl Scenario {
             Self::LastCopy(risk) => risk.limits(drawn),
             // A sleeper needs only one standby.
             Self::SecondLoss => CheckpointLimits { sleep_after: Duration::from_hours(1), ..drawn },
+            // Each wake would take as long as a restore.
+            Self::StaggeredReturn => CheckpointLimits { sleep_after: Duration::from_hours(1), ..drawn },
             _ => drawn,
         }
     }
@@ -238,6 +245,7 @@ impl FromStr for Scenario {
             Self::ChangesOfLimits,
             Self::LostHolders,
             Self::SecondLoss,
+            Self::StaggeredReturn,
             Self::InterruptedFailovers,
             Self::Outages,
             Self::RestartAtRackLoss,
@@ -412,6 +420,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             false
         }
         Scenario::SecondLoss => crate::second_loss::play(operator).await,
+        Scenario::StaggeredReturn => {
+            crate::staggered_return::play(operator).await;
+            false
+        }
         Scenario::Outages => {
             outages::play(operator).await;
             false

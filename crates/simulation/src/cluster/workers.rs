@@ -18,12 +18,14 @@ use crate::world::{chance, current, now, tally};
 
 /// All the workers of one machine.
 #[derive(Clone, Default)]
-pub struct Workers(Arc<Mutex<Vec<Weak<Mutex<Fate>>>>>, Refusals);
+pub struct Workers(Arc<Mutex<Vec<Weak<Mutex<Fate>>>>>, Refusals, Arc<Mutex<Duration>>);
 
 #[derive(Default)]
 struct Fate {
     is_killed: bool,
     stopped_until: Duration,
+    /// How much of the core it needs before it has started.
+    work_left: Duration,
     executor: Option<Waker>,
     program: Option<ProgramId>,
     is_live: bool,
@@ -38,7 +40,7 @@ impl Drop for Fate {
 
 impl Workers {
     pub fn new(refusals: Refusals) -> Self {
-        Self(Arc::default(), refusals)
+        Self(Arc::default(), refusals, Arc::default())
     }
 
     /// Launches as `launcher` does, where [`Self::harm`] can reach the workers.
@@ -50,6 +52,26 @@ impl Workers {
     pub fn run(&self, program: ProgramId) -> bool {
         let runs = |fate: &Fate| fate.is_live && fate.program == Some(program);
         self.0.lock().iter().filter_map(Weak::upgrade).any(|fate| runs(&fate.lock()))
+    }
+
+    /// Those that start from now on need so much of the machine's one core.
+    pub fn set_restore_time(&self, time: Duration) {
+        *self.2.lock() = time;
+    }
+
+    /// Shares so much of that core among all that need it.
+    pub fn work_on_restores(&self, time: Duration) {
+        let mut busy = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+        busy.retain(|fate| !fate.lock().work_left.is_zero());
+        for fate in &busy {
+            let fate = &mut *fate.lock();
+            let share = time / u32::try_from(busy.len()).unwrap_or(u32::MAX);
+            fate.work_left = fate.work_left.saturating_sub(share);
+            if fate.work_left.is_zero() {
+                tally("restores that took time");
+                fate.executor.take().into_iter().for_each(Waker::wake);
+            }
+        }
     }
 
     /// Kills some of them, and stops some others `until` then.
@@ -85,6 +107,7 @@ impl Template for Harmable<Arc<dyn Template>> {
     fn start(&self) -> io::Result<Box<dyn Connection>> {
         let (fate, mut all) = (Arc::<Mutex<Fate>>::default(), self.1.0.lock());
         fate.lock().refusals = self.1.1.clone();
+        fate.lock().work_left = *self.1.2.lock();
         all.retain(|fate| fate.strong_count() > 0);
         all.push(Arc::downgrade(&fate));
         Ok(Box::new(Harmable(self.0.start()?, fate)))
@@ -128,6 +151,7 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
         match fate {
             Fate { is_killed: true, .. } => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
             Fate { stopped_until, .. } if now() < *stopped_until => Poll::Pending,
+            Fate { work_left, .. } if !work_left.is_zero() => Poll::Pending,
             Fate { refusals, .. } => self.0.poll_event(cx).map_ok(|event| {
                 if let Event::Frame(.., Frame::Data { bytes, .. }) = &event {
                     refusals.handle_output(bytes);
