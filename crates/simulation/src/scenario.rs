@@ -207,8 +207,11 @@ impl Scenario {
             Self::LastCopy(risk) => risk.limits(drawn),
             // A sleeper needs only one standby.
             Self::SecondLoss => CheckpointLimits { sleep_after: Duration::from_hours(1), ..drawn },
-            // Each wake would take as long as a restore.
-            Self::StaggeredReturn => CheckpointLimits { sleep_after: Duration::from_hours(1), ..drawn },
+            // Every program is awake, and has records to replay.
+            Self::StaggeredReturn => CheckpointLimits {
+                sleep_after: Duration::from_hours(1),
+                ..CheckpointLimits::default()
+            },
             _ => drawn,
         }
     }

@@ -13,12 +13,15 @@ pub const EXECUTORS: u8 = 5;
 const PROGRAMS: usize = 24;
 /// Of an executor's one core.
 const RESTORE_TAKES: Duration = Duration::from_secs(2);
+/// By then every program has had a user since its first checkpoint, and so cannot be taken over as a sleeper.
+const USED_FOR: Duration = Duration::from_secs(5);
 const STEP: Duration = Duration::from_millis(50);
 /// Longer than a stall may last.
 const SLOW_FOR: Duration = Duration::from_secs(45);
 
 pub async fn play(operator: &Operator) {
     join_all((0..PROGRAMS).map(|index| operator.clone().start(format!("crowd{index}")))).await;
+    sleep(USED_FOR).await;
     await_health(operator).await;
     let (cluster, first_at) = (&operator.cluster, now() + chance::millis(500..3_000));
     let executors = cluster.all(Host::Executor);

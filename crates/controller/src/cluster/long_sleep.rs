@@ -102,6 +102,7 @@ impl Cluster {
     /// Peers wait for these programs at some anchor.
     pub(super) fn handle_demand(&mut self, programs: &[ProgramId]) {
         for &id in programs {
+            self.move_up_in_line(id);
             self.hasten_failover(id);
             self.note_use(id);
         }
@@ -129,7 +130,7 @@ impl Cluster {
         let program = self.fleet.long_sleeper(id).ok_or(WhyNot::NotFree)?;
         let place = |placed: Result<_, _>, wish| placed.or_else(|_| self.place(&wish));
         let owner = wakes::wishes(program, only).fold(Err(WhyNot::NotFree), place)?;
-        let bytes = wakes::expected_bytes(program);
+        let bytes = program.stored_bytes();
         if let Some(owner) = self.fleet.executor_mut(owner) {
             owner.arrivals.expect(bytes, self.now);
         }

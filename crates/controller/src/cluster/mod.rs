@@ -67,6 +67,7 @@ mod policies;
 mod presence;
 mod problems;
 mod program;
+mod reassigning;
 mod releases;
 mod repairs;
 mod replays;
@@ -478,6 +479,7 @@ impl Cluster {
     pub fn poll_output(&mut self) -> Option<Output> {
         if self.outputs.is_empty() {
             if std::mem::take(&mut self.progressed) {
+                self.serve_line();
                 self.wake_those_due();
                 self.advance_consoles();
                 self.check_goals();

@@ -1,16 +1,13 @@
 //! Carries each policy's wishes to the placer, and begins what that grants.
 
-use std::time::Duration;
-
 use driftwood_protocol::control::Order;
-use driftwood_protocol::control::Outcome;
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::Cluster;
-use super::fleet::{Departure, Program};
+use super::fleet::Departure;
 use super::placer::{self, Duty, WhyNot, Wish};
 use super::policies::shedding::{self, Round};
-use super::policies::{Proposal, evacuation, recovery, requests};
+use super::policies::{Proposal, evacuation, requests};
 use crate::view::RefusalKind::{Overloaded, Unavailable};
 use crate::view::{Ending, Refusal};
 
@@ -18,10 +15,7 @@ impl Cluster {
     /// The most urgent go first, since all share the limit on moves.
     pub(super) fn run_policies(&mut self) {
         let now = self.now;
-        if !self.awaits_arrivals() {
-            let due = recovery::due(&self.fleet, now);
-            due.into_iter().for_each(|(id, avoid)| self.reassign(id, avoid));
-        }
+        self.reassign_those_due();
         self.time_out_moves();
         self.advance_releases();
         self.advance_fork_proofs();
@@ -105,41 +99,6 @@ impl Cluster {
                 false => why.into(),
             }
         })
-    }
-
-    /// Finds an owner for a program that has none, now or as soon as there is one.
-    pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
-        if self.stop_if_condemned(id) {
-            return;
-        }
-        let Some(program) = self.fleet.program(id) else { return };
-        if program.record.stopping && !self.must_deliver(program) {
-            return self.end_program(id, Outcome::Stopped);
-        }
-        let wait = program.next_try_at(&self.fleet.wall, self.now).saturating_sub(self.now);
-        let is_due = wait.is_zero() && !self.awaits_arrivals() && !self.rewinds.is_halted(id);
-        match is_due.then(|| self.place(&recovery::owner(program, avoid))) {
-            Some(Ok(owner)) => self.begin_incarnation(id, owner),
-            _ => self.reassign_after(id, wait),
-        }
-    }
-
-    /// Why no executor can take a program that waits for one, if none can.
-    pub(super) fn why_unassigned(&self, program: &Program) -> Option<WhyNot> {
-        program.needs_owner_at?;
-        self.place(&recovery::owner(program, None)).err()
-    }
-
-    pub(super) fn reassign_after(&mut self, id: ProgramId, delay: Duration) {
-        self.fleet.change(id, |program| program.needs_owner_at = Some(self.now + delay));
-    }
-
-    /// Whether executors are still arriving, so that the first would get more than its share, or a backup's
-    /// programs are.
-    pub(super) fn awaits_arrivals(&self) -> bool {
-        self.policies.recovery.awaits_executors(self.now)
-            || !self.knows_executors()
-            || self.settings.restoring().is_some()
     }
 
     fn evacuate(&mut self, boot: Boot) {

@@ -7,7 +7,9 @@ use driftwood_protocol::control::{Assignment, Order, Outcome, Status, millis};
 use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
 use super::Cluster;
-use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose, Readiness};
+use super::fleet::{
+    Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose, Readiness, Waiting,
+};
 use crate::records::{Key, ProgramRecord};
 use crate::view::Ending;
 
@@ -70,6 +72,7 @@ impl Cluster {
         shed_bytes.into_iter().for_each(|bytes| executor.arrivals.expect(bytes, self.now));
         let from = executor.vitals.durable;
         self.fleet.change(id, |program| program.begin_incarnation(owner, from, self.now));
+        self.note_restore(id, owner);
         if !self.do_standbys_wait(id) {
             self.appoint_missing_standbys(id);
         }
@@ -83,6 +86,7 @@ impl Cluster {
         let owner = owner.expect("only an owner ends an incarnation");
         let (boot, log) = (owner.boot, (owner.name.clone(), owner.vitals.watermarks));
         self.policies.races.handle_end(id);
+        self.fleet.note_size(id);
         self.settle_upgrade(id, boot);
         self.settle_idle_time(id);
         let wall = self.fleet.wall;
@@ -212,7 +216,11 @@ impl Cluster {
         if self.policies.races.handle_end(id) && has_won_race {
             self.abandon_replica(id);
         }
-        let before = self.fleet.change(id, |it| std::mem::replace(&mut it.activity, activity));
+        self.end_restore(owner, id, activity);
+        let before = self.fleet.change(id, |it| {
+            it.waiting = Waiting::default();
+            std::mem::replace(&mut it.activity, activity)
+        });
         if before == Some(Activity::NotLive) {
             let failover = self.fleet.change(id, |program| program.failover.take()).flatten();
             if let Some(program) = self.fleet.program(id) {

@@ -171,6 +171,7 @@ impl Cluster {
             if self.fleet.is_long_sleeper(id) {
                 self.sleeper_copies.handle_files(executor, id, &ends, &self.fleet, self.now);
             }
+            self.fleet.handle_files(executor, id, &ends);
             self.try_on_holder(executor, id, &ends);
             if !self.audit.is_waiting(id, Wait::Discard(executor)) {
                 self.discard_once_verified(executor, id);

@@ -38,7 +38,9 @@ impl Cluster {
 
     /// Only [`Self::grant`] calls this, with the placer's choice.
     pub(super) fn build_replica(&mut self, id: ProgramId, host: Boot, purpose: Purpose) {
+        self.fleet.note_size(id);
         self.fleet.change(id, |program| program.replica = Some(Replica::new(host, purpose)));
+        self.note_restore(id, host);
         self.begin_round(id, host);
     }
 

@@ -20,7 +20,6 @@ use driftwood_protocol::{Boot, Layer, ProgramId};
 use super::audit::Audit;
 use super::fleet::{Executor, Fitness, Fleet, Program};
 use super::names::Names;
-use super::policies::wakes::expected_bytes;
 
 /// An executor names its files twice meanwhile.
 const CLAIM_LASTS: Duration =
@@ -237,7 +236,7 @@ impl SleeperCopies {
                 && !audit.is_damaged(id, &program.record.history.latest.checkpoint)
             {
                 let Some(host) = self.least_busy(self.hosts(id, fleet)) else { break };
-                let (top, bytes) = (top_of(program), expected_bytes(program));
+                let (top, bytes) = (top_of(program), program.stored_bytes());
                 let overdue_at = now + PATIENCE + Duration::from_secs(bytes / PATIENCE_BYTES_PER_S);
                 begun.push((host, id));
                 self.under_way.insert(id, Download { host, top, bytes, overdue_at });

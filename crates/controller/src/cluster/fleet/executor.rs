@@ -12,6 +12,7 @@ use super::heartbeats::Heartbeats;
 use super::indexes::Duties;
 use super::load::LoadHistory;
 use super::reachability::Reachability;
+use super::restore_pace::RestorePace;
 use super::room::{Arrivals, FULL_PERCENT};
 use super::site::Site;
 use super::start_pace::StartPace;
@@ -49,6 +50,7 @@ pub struct Executor {
     pub history: LoadHistory,
     pub arrivals: Arrivals,
     pub starts: StartPace,
+    pub(super) pace: RestorePace,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Ending, u64)>,
@@ -94,6 +96,7 @@ impl Executor {
             history: LoadHistory::default(),
             arrivals: Arrivals::default(),
             starts: StartPace::default(),
+            pace: RestorePace::default(),
             departure: Departure::Staying,
             eviction: None,
             why_unsealed: None,

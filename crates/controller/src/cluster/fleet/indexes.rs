@@ -8,6 +8,7 @@ use std::time::Duration;
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::catalog::Standing;
+use super::line::{PlaceInLine, Rank};
 use super::standbys::STANDBYS_MAX;
 use super::{Activity, Executor, Program, Site};
 
@@ -22,6 +23,9 @@ pub struct Links {
     lacks_standby: bool,
     replica: Option<Boot>,
     fetcher: Option<Boot>,
+    /// Its owner and its replica's host, if they are restoring it other than for a move or a wake.
+    restorers: [Option<Restorer>; 2],
+    place_in_line: Option<PlaceInLine>,
     is_moving: bool,
     is_preparing: bool,
     is_unassigned: bool,
@@ -31,6 +35,27 @@ pub struct Links {
     is_waking: bool,
     wake_at: Option<Duration>,
     alarm_wake_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Restorer {
+    host: Boot,
+    has_copy: bool,
+    bytes: u64,
+}
+
+impl Restorer {
+    fn all_of(program: &Program) -> [Option<Self>; 2] {
+        let owner = program.record.owner().filter(|_| program.is_being_restored());
+        let rival = program.replica.as_ref().filter(|it| !it.is_move()).map(|it| it.host);
+        [
+            owner.map(|host| (host, !program.came_from_afar)),
+            rival.map(|host| (host, program.has_copy_on(host))),
+        ]
+        .map(|it| {
+            it.map(|(host, has_copy)| Self { host, has_copy, bytes: program.reserved_bytes() })
+        })
+    }
 }
 
 impl Links {
@@ -45,6 +70,8 @@ impl Links {
             lacks_standby: program.standbys().len() < program.standbys_needed(),
             replica: program.replica.as_ref().map(|it| it.host),
             fetcher: program.fetcher(),
+            restorers: Restorer::all_of(program),
+            place_in_line: program.place_in_line(),
             is_moving: program.replica.as_ref().is_some_and(|it| it.is_move()),
             is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round()),
             is_unreported: program.activity == Activity::Unknown
@@ -74,6 +101,9 @@ pub struct Duties {
     waking: BTreeSet<ProgramId>,
     replicas: BTreeSet<ProgramId>,
     fetching: BTreeSet<ProgramId>,
+    restores: BTreeSet<ProgramId>,
+    restoring_bytes: u128,
+    in_line_with_files: BTreeSet<(Rank, ProgramId)>,
     standing_by: BTreeSet<ProgramId>,
     unready: BTreeSet<ProgramId>,
     moving: BTreeSet<ProgramId>,
@@ -111,6 +141,21 @@ impl Executor {
         &self.duties.fetching
     }
 
+    /// The same without moves and wakes, and with those that another executor is racing it for.
+    pub fn restores(&self) -> &BTreeSet<ProgramId> {
+        &self.duties.restores
+    }
+
+    /// The memory that is reserved for those, and for the like that it has a copy of.
+    pub fn restoring_bytes(&self) -> u64 {
+        u64::try_from(self.duties.restoring_bytes).unwrap_or(u64::MAX)
+    }
+
+    /// The first program in the [line](super::Fleet::line) whose files it has.
+    pub fn first_in_line_with_files(&self) -> Option<(Rank, ProgramId)> {
+        self.duties.in_line_with_files.first().copied()
+    }
+
     /// Others' programs that it is a standby of.
     pub fn standing_by(&self) -> &BTreeSet<ProgramId> {
         &self.duties.standing_by
@@ -136,6 +181,9 @@ impl Executor {
 #[derive(Debug, Default, PartialEq)]
 pub struct Indexes {
     pub unassigned: BTreeSet<ProgramId>,
+    /// Each of those is in one of these two.
+    pub line: BTreeSet<(Rank, ProgramId)>,
+    pub out_of_line: BTreeSet<ProgramId>,
     pub preparing: BTreeSet<ProgramId>,
     pub troubled: BTreeSet<ProgramId>,
     pub with_old_spans: BTreeSet<ProgramId>,
@@ -171,6 +219,13 @@ impl Edit {
         match self {
             Self::Add(id) => _ = applies && set.insert(id),
             Self::Remove(id) => _ = applies && set.remove(&id),
+        }
+    }
+
+    fn queue<K: Ord>(self, queue: &mut BTreeSet<(K, ProgramId)>, key: K) {
+        match self {
+            Self::Add(id) => _ = queue.insert((key, id)),
+            Self::Remove(id) => _ = queue.remove(&(key, id)),
         }
     }
 
@@ -237,11 +292,7 @@ impl Indexes {
         }
         let alarm = links.alarm_wake_ms.map(Duration::from_millis);
         for (queue, at) in [(&mut self.timers, links.wake_at), (&mut self.alarms, alarm)] {
-            match (edit, at) {
-                (Edit::Add(id), Some(at)) => _ = queue.insert((at, id)),
-                (Edit::Remove(id), Some(at)) => _ = queue.remove(&(at, id)),
-                (_, None) => {}
-            }
+            at.into_iter().for_each(|at| edit.queue(queue, at));
         }
         if let Some(owner) = links.owner.and_then(|it| executors.get_mut(&it)) {
             if links.owner != other.owner {
@@ -280,6 +331,33 @@ impl Indexes {
         }
         if let Some(host) = only_our(|it| it.fetcher).and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut host.duties.fetching, true);
+        }
+        self.apply_restores(executors, edit, links, other);
+    }
+
+    fn apply_restores(
+        &mut self,
+        executors: &mut BTreeMap<Boot, Executor>,
+        edit: Edit,
+        links: &Links,
+        other: &Links,
+    ) {
+        let is_out_of_line = |it: &Links| it.is_unassigned && it.place_in_line.is_none();
+        edit.mark(&mut self.out_of_line, is_out_of_line(links) && !is_out_of_line(other));
+        if let Some(place) = links.place_in_line.filter(|it| Some(*it) != other.place_in_line) {
+            edit.queue(&mut self.line, place.rank);
+            for host in place.files_on.iter().flatten() {
+                let Some(host) = executors.get_mut(host) else { continue };
+                edit.queue(&mut host.duties.in_line_with_files, place.rank);
+            }
+        }
+        for it in links.restorers.iter().flatten().filter(|_| links.restorers != other.restorers) {
+            let Some(Executor { duties, .. }) = executors.get_mut(&it.host) else { continue };
+            edit.mark(&mut duties.restores, !it.has_copy);
+            duties.restoring_bytes = match edit {
+                Edit::Add(_) => duties.restoring_bytes + u128::from(it.bytes),
+                Edit::Remove(_) => duties.restoring_bytes.saturating_sub(it.bytes.into()),
+            };
         }
     }
 }

@@ -12,6 +12,7 @@ mod fitness;
 mod give_ups;
 mod heartbeats;
 mod indexes;
+mod line;
 mod load;
 mod packed;
 mod price;
@@ -19,6 +20,7 @@ mod program;
 mod reachability;
 mod refusals;
 mod replica;
+mod restore_pace;
 mod room;
 mod site;
 mod standbys;
@@ -40,6 +42,7 @@ pub use self::executor::{Departure, Executor, is_log_moving};
 pub use self::fitness::Fitness;
 pub use self::give_ups::{BACK_OFF, PlacementFailure};
 use self::indexes::{Indexes, Links};
+pub use self::line::Waiting;
 use self::packed::Packed;
 pub use self::program::{Activity, Deferred, PAST_INCARNATIONS_MAX, Program};
 pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
@@ -173,6 +176,7 @@ impl Fleet {
     pub fn handle_eviction(&mut self, boot: Boot, ending: Ending, event: u64) {
         self.executors.entry(boot).and_modify(|it| it.eviction = Some((ending, event)));
         for id in self.duties(boot, Executor::owned) {
+            self.note_size(id);
             self.change(id, |program| {
                 program.lose_owner();
                 program.failover = Some(event);

@@ -13,6 +13,7 @@ use driftwood_protocol::{
 };
 
 use super::give_ups::{GiveUps, PlacementFailure};
+use super::line::Waiting;
 use super::refusals::Refusals;
 use super::replica::Replica;
 use super::standbys::Standbys;
@@ -42,7 +43,7 @@ pub struct Program {
     pub activity: Activity,
     /// When this leader last gave it an owner.
     pub assigned_at: Duration,
-    /// Whether that owner had a past to restore, and no copy of it.
+    /// Whether that owner had a past to restore, and no copy of it. A new leader takes it that it had none.
     pub came_from_afar: bool,
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, as its owner last said.
@@ -53,6 +54,7 @@ pub struct Program {
     pub disuse: Disuse,
     /// When to look for an owner, while it waits for one.
     pub needs_owner_at: Option<Duration>,
+    pub waiting: Waiting,
     pub(super) standbys: Standbys,
     /// Since when it has not been known to run. A change of owner does not end a sleep.
     pub asleep_since: Option<Duration>,
@@ -114,6 +116,7 @@ impl Program {
             wrote_nothing: false,
             disuse: Disuse::default(),
             needs_owner_at: None,
+            waiting: Waiting::default(),
             standbys: Standbys::default(),
             asleep_since: None,
             replica: None,
@@ -134,6 +137,7 @@ impl Program {
         Self {
             saved: Some(saved.clone()),
             is_spec_dirty: false,
+            came_from_afar: saved.owner().is_some() && !saved.past.is_empty(),
             activity,
             ..Self::new(spec, saved)
         }
@@ -312,7 +316,7 @@ impl Program {
 impl Program {
     /// Opens the next epoch on `owner`, whose log is durable up to `from`.
     pub fn begin_incarnation(&mut self, owner: Boot, from: Position, now: Duration) {
-        (self.assigned_at, self.needs_owner_at) = (now, None);
+        (self.assigned_at, self.needs_owner_at, self.waiting.is_in_line) = (now, None, false);
         self.record.epoch = self.record.epoch.next();
         self.record.history.open(self.record.epoch, owner, from);
     }
@@ -356,6 +360,7 @@ impl Program {
         self.record.history.latest.checkpoint = checkpoint;
         (self.record.long_sleep, self.record.migrated_asleep) = (Some(long_sleep), None);
         (self.placement_failure, self.give_ups, self.refusals) = (None, None, None);
+        self.waiting = Waiting::default();
     }
 
     /// It has just become a long sleeper, and is idle since then at the latest.

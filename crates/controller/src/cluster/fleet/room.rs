@@ -24,12 +24,16 @@ pub struct Arrivals(Vec<(Duration, u64)>);
 
 impl Arrivals {
     pub fn expect(&mut self, bytes: u64, now: Duration) {
+        self.expect_until(bytes, now + ARRIVAL_TAKES);
+    }
+
+    pub fn expect_until(&mut self, bytes: u64, until: Duration) {
         // Thousands may wake in a second, and each placement adds these up.
         match self.0.last_mut() {
-            Some((at, sum)) if now + ARRIVAL_TAKES < *at + ARRIVAL_TAKES / 10 => {
+            Some((at, sum)) if until < *at + ARRIVAL_TAKES / 10 => {
                 *sum = sum.saturating_add(bytes);
             }
-            _ => self.0.push((now + ARRIVAL_TAKES, bytes)),
+            _ => self.0.push((until, bytes)),
         }
     }
 

@@ -4,7 +4,7 @@ use driftwood_protocol::pressure::Shortage;
 
 use super::why_not::Obstacle;
 use super::{Case, Duty};
-use crate::cluster::fleet::{Executor, Fitness};
+use crate::cluster::fleet::{Executor, Fitness, Program};
 
 impl Case<'_> {
     /// The first thing that rules the executor out. What holds for any program comes first.
@@ -37,10 +37,27 @@ impl Case<'_> {
             () if !needs.may_wait && self.is_busy(it) => Obstacle::Busy,
             () if needs.is_paced && !it.starts.has_room(self.now) => Obstacle::Busy,
             () if needs.room.is_some_and(|room| !room.is_on(it)) => Obstacle::NoRoom,
+            () if self.lacks_memory_to_restore(it) => Obstacle::NoRoom,
             () if !is_standby_duty && is_refused() => Obstacle::Refused,
             () if needs.not.contains(&it.boot) => Obstacle::Tried,
             () => return None,
         })
+    }
+
+    fn lacks_memory_to_restore(&self, it: &Executor) -> bool {
+        self.to_restore_on(it).is_some() && !it.has_memory_to_restore(self.bytes)
+    }
+
+    /// This rules nobody out. It is better to wait for a fit executor than to go to an unfit one.
+    pub(super) fn lacks_time_to_restore(&self, it: &Executor) -> bool {
+        self.to_restore_on(it).is_some_and(|program| !program.is_at_hand_on(it.boot, self.now))
+            && !it.has_time_to_restore(self.now)
+    }
+
+    /// The program, if the wish is for a restore that the executor has not begun already.
+    fn to_restore_on(&self, it: &Executor) -> Option<&Program> {
+        let has_begun = |of: &Program| of.replica.as_ref().is_some_and(|its| its.host == it.boot);
+        self.program.filter(|of| self.needs.is_restore && !has_begun(of))
     }
 
     fn lacks_anchor(&self, it: &Executor) -> bool {

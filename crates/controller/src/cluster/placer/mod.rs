@@ -47,15 +47,18 @@ struct Case<'a> {
     owner: Option<&'a Executor>,
     /// Whose state it goes on from: its own, or its parent's.
     source: Option<&'a Program>,
+    /// The memory that a restore of it would take.
+    bytes: u64,
 }
 
 pub fn place(wish: &Wish, fleet: &Fleet, now: Duration) -> Result<Boot, WhyNot> {
     let case = Case::new(wish, fleet, now).ok_or(WhyNot::NotFree)?;
     case.check_source()?;
     let best = case.best().ok_or_else(|| case.why_nobody())?;
-    match case.is_busy(best) {
-        true => Err(WhyNot::DestinationBusy(best.name.clone())),
-        false => Ok(best.boot),
+    match () {
+        () if case.lacks_time_to_restore(best) => Err(WhyNot::OtherRestores),
+        () if case.is_busy(best) => Err(WhyNot::DestinationBusy(best.name.clone())),
+        () => Ok(best.boot),
     }
 }
 
@@ -78,7 +81,9 @@ impl<'a> Case<'a> {
             }
         };
         let owner = program.and_then(|it| fleet.owner_of(it));
+        let restored = program.filter(|_| wish.needs.is_restore);
         Some(Self {
+            bytes: restored.map_or(0, |it| fleet.bytes_to_restore(it)),
             fleet,
             now,
             duty: wish.duty,
@@ -101,7 +106,7 @@ impl<'a> Case<'a> {
             // Asking these first also spares a failover a walk over all executors for each program.
             _ => self
                 .head_starts()
-                .find(may_take)
+                .find(|it| may_take(it) && !self.lacks_time_to_restore(it))
                 .or_else(|| able.min_by_key(|it| Score::of(it, self))),
         }
     }
@@ -144,7 +149,7 @@ impl Case<'_> {
 
     fn is_busy(&self, executor: &Executor) -> bool {
         let most = match self.duty {
-            // Users are waiting, or no restore is involved.
+            // Restores that users wait for have a pace of their own.
             Duty::Own | Duty::StandBy { replaces: None } | Duty::Replica(Purpose::Suspicion) => {
                 return false;
             }

@@ -14,6 +14,8 @@ pub enum WhyNot {
     SourceBusy(String),
     /// So has the executor that it waits for.
     DestinationBusy(String),
+    /// The fittest executors have as many restores under way as they can soon finish.
+    OtherRestores,
     /// Each obstacle, and a clause that says who has it.
     Nobody(Vec<(Obstacle, String)>),
 }
@@ -79,7 +81,7 @@ impl WhyNot {
     /// Whether a like wish for another program of the same owner would fare no better.
     pub fn holds_for_all(&self) -> bool {
         match self {
-            Self::NotFree | Self::DestinationBusy(_) => false,
+            Self::NotFree | Self::DestinationBusy(_) | Self::OtherRestores => false,
             Self::SourceBusy(_) => true,
             Self::Nobody(clauses) => clauses.iter().all(|(it, _)| *it <= Obstacle::Busy),
         }
@@ -111,6 +113,7 @@ impl fmt::Display for WhyNot {
             Self::SourceBusy(name) | Self::DestinationBusy(name) => {
                 write!(f, "{name} is busy with other moves")
             }
+            Self::OtherRestores => f.write_str("executors are busy with other restores"),
             Self::Nobody(clauses) if clauses.is_empty() => {
                 f.write_str("there is no executor to choose from")
             }

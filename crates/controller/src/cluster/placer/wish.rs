@@ -56,6 +56,8 @@ pub struct Needs {
     pub may_wait: bool,
     /// Whether it must have time for another start.
     pub is_paced: bool,
+    /// Whether it must have the time and the memory for another restore.
+    pub is_restore: bool,
 }
 
 /// With so many more bytes, its memory must be less than so many percent full.
@@ -99,6 +101,7 @@ impl Needs {
             cache: false,
             may_wait: false,
             is_paced: false,
+            is_restore: false,
         }
     }
 }

@@ -7,13 +7,26 @@ use driftwood_protocol::{Boot, ProgramId};
 use crate::cluster::fleet::{Activity, Executor, Fitness, Fleet, Program, Purpose, SHED_PERCENT};
 use crate::cluster::placer::{Duty, Needs, Room, Wish};
 
-/// When a whole fleet restarts, the first executor back must not be given everything.
+/// When a whole fleet restarts together, the first executor back must not be given all that is quick to restore.
 const AWAIT_EXECUTORS_FOR: Duration = Duration::from_millis(500);
+/// A sleeper is taken over in no time, and costs its executor only when it wakes. So for this long, executors that are
+/// down are expected back, and no other gets over twice its share,
+const SHARES_KEPT_FOR: Duration = Duration::from_secs(15);
+/// unless that is under this.
+const SHARE_MIN: usize = 1_000;
+/// A program that none of the executors with room will do for lets those behind it pass for this long.
+pub const PASSED_OVER_FOR: Duration = Duration::from_millis(200);
+/// Each costs a walk over all executors, and tens of thousands may be too large for the room that is left.
+const PASSED_OVER_PER_TICK_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Recovery {
     /// Until then, more executors are expected to join.
     await_executors_until: Duration,
+    /// Since when programs have waited for an owner while there was an executor.
+    line_began_at: Option<Duration>,
+    /// In this tick.
+    passed_over: usize,
 }
 
 impl Recovery {
@@ -27,15 +40,58 @@ impl Recovery {
     pub fn awaits_executors(&self, now: Duration) -> bool {
         now < self.await_executors_until
     }
+
+    /// Returns how many programs one executor may come to own just now. `known` counts them with those that are down.
+    pub fn handle_tick(
+        &mut self,
+        fleet: &Fleet,
+        known: impl FnOnce() -> usize,
+        now: Duration,
+    ) -> Option<usize> {
+        self.passed_over = 0;
+        if fleet.unassigned().is_empty() || !fleet.executors().values().any(Executor::is_healthy) {
+            self.line_began_at = None;
+            return None;
+        }
+        let began_at = *self.line_began_at.get_or_insert(now);
+        (now < began_at + SHARES_KEPT_FOR)
+            .then(|| (2 * fleet.programs().len() / known().max(1)).max(SHARE_MIN))
+    }
+
+    pub fn handle_passed_over(&mut self) {
+        self.passed_over += 1;
+    }
+
+    /// Whose turn it is, if some executor has room. Of those that are equally urgent, one goes first whose files
+    /// such an executor has.
+    pub fn next_in_line(&self, fleet: &Fleet, now: Duration) -> Option<ProgramId> {
+        let &(rank, first) = fleet.line().first()?;
+        let able = fleet.executors().values().filter(|it| it.has_memory_to_restore(0));
+        let class = |it: &Executor| it.fitness().max(Fitness::Overloaded);
+        let fittest = able.clone().map(class).min().filter(|it| *it <= Fitness::Draining)?;
+        let mut takers =
+            able.filter(|it| it.has_time_to_restore(now) && class(it) == fittest).peekable();
+        takers.peek().filter(|_| self.passed_over < PASSED_OVER_PER_TICK_MAX)?;
+        let with_files = takers.filter_map(|it| {
+            let (its, id) = it.first_in_line_with_files()?;
+            (its.urgency == rank.urgency).then_some((it.restores().len(), id))
+        });
+        Some(with_files.min().map_or(first, |(_, id)| id))
+    }
 }
 
-/// The programs whose next try is due, and where each last failed.
-pub fn due(fleet: &Fleet, now: Duration) -> Vec<(ProgramId, Option<Boot>)> {
+/// The programs whose next try is due, and that are not in line yet.
+pub fn due(fleet: &Fleet, now: Duration) -> Vec<ProgramId> {
     if !fleet.executors().values().any(Executor::is_healthy) {
         return Vec::new();
     }
-    let due = fleet.each(fleet.unassigned()).filter(|it| it.needs_owner_at <= Some(now));
-    due.map(|it| (it.id(), it.failed_on())).collect()
+    fleet.out_of_line().filter(|it| it.needs_owner_at <= Some(now)).map(Program::id).collect()
+}
+
+/// Whether the program is tried before it joins the line, since an executor may have a copy, or it never joins.
+pub fn may_skip_line(program: &Program) -> bool {
+    let may_have_copy = program.replica.is_some() || !program.standbys().is_empty();
+    program.place_in_line().is_none() && (may_have_copy || program.record.stopping)
 }
 
 /// An executor that is being drained cannot leave until another is eligible for its programs, so until
@@ -43,7 +99,8 @@ pub fn due(fleet: &Fleet, now: Duration) -> Vec<(ProgramId, Option<Boot>)> {
 pub fn owner(program: &Program, avoid: Option<Boot>) -> Wish {
     // One that was stopped to save an executor would be stopped again on another that is as full.
     let room = program.shed_bytes.map(|bytes| Room::new(bytes, SHED_PERCENT));
-    Wish::new(program, Duty::Own, Needs { avoid, room, ..Needs::at_worst(Fitness::Draining) })
+    let needs = Needs { avoid, room, is_restore: true, ..Needs::at_worst(Fitness::Draining) };
+    Wish::new(program, Duty::Own, needs)
 }
 
 /// Somebody to replay a program that has no owner, in order to find a moment of its past.
@@ -65,7 +122,8 @@ pub fn on_suspicion(suspect: &Executor, fleet: &Fleet) -> Vec<Wish> {
 
 /// The same for one program.
 pub fn head_start(program: &Program) -> Wish {
-    Wish::new(program, Duty::Replica(Purpose::Suspicion), Needs::at_worst(Fitness::CutOff))
+    let needs = Needs { is_restore: true, ..Needs::at_worst(Fitness::CutOff) };
+    Wish::new(program, Duty::Replica(Purpose::Suspicion), needs)
 }
 
 /// Executors that fail together fall silent a heartbeat apart, so the later may have been asked to take over from the

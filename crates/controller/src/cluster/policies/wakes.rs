@@ -89,16 +89,10 @@ pub fn wish(program: &Program, only: Option<Boot>) -> Wish {
 /// beside that, and then any room that is really left. A guest may
 /// load little of its memory, so no estimate keeps its user waiting.
 pub fn wishes(program: &Program, only: Option<Boot>) -> impl Iterator<Item = Wish> {
-    let reserving = [expected_bytes(program), 0].map(|bytes| {
+    let reserving = [program.stored_bytes(), 0].map(|bytes| {
         let mut wish = wish(program, only);
         wish.needs.room = Some(Room::new(bytes, SHED_PERCENT));
         wish
     });
     reserving.into_iter().chain([wish(program, only)])
-}
-
-/// The memory that is reserved for a long sleeper as it is woken.
-pub fn expected_bytes(program: &Program) -> u64 {
-    let layers = &program.record.history.latest.checkpoint.layers;
-    layers.iter().map(|layer| layer.bytes).fold(0, u64::saturating_add)
 }

@@ -36,6 +36,7 @@ mod pressure;
 mod receipts;
 mod releases;
 mod replays;
+mod restores;
 mod revisions;
 mod rewinds;
 mod rollback_steps;
