@@ -54,12 +54,19 @@ pub fn history_in_record(value: &[u8]) -> Option<driftwood_protocol::History> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.history)
 }
 
-/// Likewise the segments that it keeps so that an upgrade can be undone.
+/// Likewise the segments that it keeps so that an upgrade can be undone. `pages` are the keys and values of its
+/// `points/ID-N`.
 pub fn hand_over_segments_in_record(
     value: &[u8],
+    pages: &[(String, bytes::Bytes)],
 ) -> Option<Vec<driftwood_protocol::past::Segment>> {
-    let record = records::decode::<records::ProgramRecord>(value).ok()?;
-    Some(record.archive.hand_over_segments().cloned().collect())
+    let mut archive = records::decode::<records::ProgramRecord>(value).ok()?.archive;
+    let mut all = records::Pages::default();
+    for (key, value) in pages {
+        let records::Key::Points(_, number) = records::Key::of_path(key)? else { return None };
+        all.set(number, Some(records::Page::read(number, value).ok()?));
+    }
+    archive.join_pages(&all).then(|| archive.hand_over_segments().cloned().collect())
 }
 
 /// Likewise its owner, if it has one, and its standbys.
@@ -67,7 +74,8 @@ pub fn holders_in_record(value: &[u8]) -> Option<Vec<driftwood_protocol::Boot>> 
     Some(records::decode::<records::ProgramRecord>(value).ok()?.holders().collect())
 }
 
-/// If `key` is that of a failover's record, the value that it stands for under each of its programs' own keys.
+/// If `key` is that of a failover's record, the value that it stands for under each of its programs' own keys,
+/// less their archives.
 pub fn records_in_failover(key: &str, value: &[u8]) -> Option<Vec<(String, bytes::Bytes)>> {
     let records::Key::Failover(_) = records::Key::of_path(key)? else { return None };
     let programs = records::decode::<records::FailoverRecord>(value).ok()?.programs.into_iter();

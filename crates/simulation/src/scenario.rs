@@ -790,8 +790,9 @@ async fn await_reclamation(operator: &Operator) {
 
 async fn check_reclaimed(operator: &Operator) -> Result<(), String> {
     let cluster = &operator.cluster;
-    let records =
-        ["programs", "specs", "damage"].into_iter().flat_map(|dir| cluster.metadata.keys(dir));
+    let records = ["programs", "specs", "points", "damage"]
+        .into_iter()
+        .flat_map(|dir| cluster.metadata.keys(dir));
     if let Some(key) =
         records.chain(cluster.metadata.failovers()).chain(cluster.objects.keys("programs")).next()
     {

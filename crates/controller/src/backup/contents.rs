@@ -138,7 +138,7 @@ impl SavedProgram {
         let inherited = self.named_objects(false);
         let needs_module = may_run || self.record.stopping;
         let own = needs_module.then(|| self.spec.module.clone());
-        let modules = self.record.archive.modules().into_iter().chain(own);
+        let modules = self.record.archive.modules().into_iter().cloned().chain(own);
         inherited.chain(modules.flat_map(|it| it.with_base()).map(|it| Wanted::Module(it.key())))
     }
 }

@@ -130,8 +130,12 @@ impl Restore<'_> {
             let mut programs = unpack(&page)?;
             for program in &mut programs {
                 relocation.apply(&mut program.record.history).ok_or_else(lacks_entries)?;
-                let mut uncopied = program.record.archive.spans_mut();
-                uncopied.try_for_each(|it| relocation.relocate(it)).ok_or_else(lacks_entries)?;
+                let mut has_all = true;
+                program
+                    .record
+                    .archive
+                    .change_spans(|it| has_all &= relocation.relocate(it).is_some());
+                has_all.then_some(()).ok_or_else(lacks_entries)?;
             }
             self.client.restore_programs(self.archive.id(), &programs).await?;
             self.progress.advance(programs.len());

@@ -242,6 +242,8 @@ impl Cluster {
         }
         self.archiving.note_losses(id, new.problem_until_ms());
         let (before, after) = (old.modules(), new.modules());
+        let [gained, lost] = [(&after, &before), (&before, &after)]
+            .map(|(these, but)| Vec::from_iter(these.difference(but).copied().cloned()));
         tracing::debug!(program = %id, archive = ?new);
         self.fleet.change(id, |it| {
             it.record.archive = new;
@@ -249,8 +251,8 @@ impl Cluster {
         });
         self.unsaved.routinely(Key::Program(id));
         self.archiving.review_at(id, Some(self.now));
-        after.difference(&before).for_each(|it| self.apps.keep_module(it));
-        for module in before.difference(&after) {
+        gained.iter().for_each(|it| self.apps.keep_module(it));
+        for module in &lost {
             self.unused_modules.handle_release(module, Key::Program(id));
             self.apps.stop_keeping(module);
             if !self.apps.modules().contains_key(module) {
@@ -286,9 +288,12 @@ impl Cluster {
         if !self.archiving.due_at.is_empty() {
             self.settings.save_clock(self.now, &mut self.unsaved);
         }
-        for _ in 0..REVIEWS_PER_TICK {
-            let Some(id) = self.next_to_review() else { return };
+        let mut spent = 0;
+        while spent < REVIEWS_PER_TICK
+            && let Some((id, weight)) = self.next_to_review()
+        {
             self.review_archive(id);
+            spent += weight;
         }
     }
 
@@ -296,15 +301,16 @@ impl Cluster {
         millis(self.settings.clock(self.now))
     }
 
-    fn next_to_review(&mut self) -> Option<ProgramId> {
+    /// With as how many it counts. Only the sweep can be slowed down for long histories.
+    fn next_to_review(&mut self) -> Option<(ProgramId, usize)> {
         let Archiving { due, due_at, work, sweep: cursor, .. } = &mut self.archiving;
         if let Some(&(_, id)) = due.first().filter(|it| it.0 <= self.now) {
-            return Some(id);
+            return Some((id, 1));
         }
         let from = cursor.filter(|_| work.len() < RENEWALS_AT_ONCE)?;
         let id = due_at.range(from..).next().map(|it| *it.0);
         *cursor = id.map(|it| ProgramId(it.0 + 1));
-        id
+        id.map(|it| (it, self.fleet.weight_of(it)))
     }
 
     fn archive(&mut self, id: ProgramId, lineage: Lineage, end: Option<u64>) {
@@ -394,9 +400,9 @@ impl Cluster {
         let reader = || self.place(&recovery::reader(program, avoid)).ok().or(avoid);
         let executor = writer.filter(|it| self.is_responsive(*it)).or_else(reader);
         let Some(executor) = executor.filter(|it| self.is_responsive(*it)) else { return };
-        let mut specs =
-            self.specs_of(program).into_iter().filter(|_| order.inherited_from.is_none());
-        order.spec = specs.find(|it| it.uid == order.uid);
+        if order.inherited_from.is_none() {
+            order.spec = self.specs_of(program).find(|it| it.uid == order.uid);
+        }
         order.ticket = self.leader.rng.random();
         let work = self.archiving.work.entry(order.program).or_default();
         work.under_way = Some((executor, self.now, order.clone()));

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_protocol::ProgramId;
 
 use super::Cluster;
+use super::fleet::Program;
 use super::unsaved::{Batch, Copy};
-use crate::records::{FailoverRecord, FailoverRecords, Key, Write, encode_compactly};
+use crate::records::{FailoverRecords, Key, Write, encode_failover};
 
 /// The leader does nothing else while it encodes one, and a follower while it loads one.
 const PROGRAMS_MAX: usize = 2_048;
@@ -23,43 +24,41 @@ pub struct SavedFailovers {
 }
 
 impl Cluster {
-    /// Whether all that has to be saved of the program is its record, which gives it an heir.
-    fn may_share_a_record(&self, key: &Key) -> Option<ProgramId> {
+    /// Whether all that has to be saved of the program is its record, which gives it an heir, and has the same archive.
+    fn may_share_a_record(&self, key: &Key) -> Option<&Program> {
         let &Key::Program(id) = key else { return None };
         let program = self.fleet.programs().get(&id).filter(|it| it.failover.is_some())?;
-        let is_due = program.saved.as_ref()?.epoch < program.record.epoch
+        let saved = program.saved.as_ref()?;
+        let is_due = saved.epoch < program.record.epoch
+            && saved.archive == program.record.archive
             && !(program.is_spec_dirty || program.removed || self.unsaved.is_outdated(key))
             && self.teams.receipts.waiting_for(key).is_empty();
-        is_due.then_some(id)
+        is_due.then_some(program)
     }
 
     /// Adds one record for the victims that are next in line, which keeps the order in which keys are saved.
-    /// Returns whether the commit had room for it, if there are any.
-    pub(super) fn add_failover_record(&mut self, batch: &mut Batch) -> Option<bool> {
+    /// Returns whether there are any, and the commit had room for some.
+    pub(super) fn add_failover_record(&mut self, batch: &mut Batch) -> bool {
         let next = self.unsaved.urgent_keys().map_while(|key| self.may_share_a_record(key));
-        let ids = Vec::from_iter(next.take(PROGRAMS_MAX));
-        let programs = self.fleet.each(&ids).map(|it| (it.id(), it.record.clone()));
-        let mut record = FailoverRecord { programs: programs.collect() };
-        let value = loop {
-            if record.programs.is_empty() {
-                return None;
-            }
-            match encode_compactly(&record) {
-                value if value.len() <= BYTES_MAX => break value,
-                _ => _ = record.programs.split_off(&ids[record.programs.len() / 2]),
-            }
-        };
+        let next = next.take(PROGRAMS_MAX);
+        if next.clone().next().is_none() {
+            return false;
+        }
         let number = self.leader.term.0 << 32 | self.saved_failovers.count;
-        let write = Write { path: Key::Failover(number).path(), value: Some(value) };
-        let copies = record.programs.keys().map(|&id| (Key::Program(id), Copy::Victim(id, number)));
-        if !self.unsaved.add_shared(batch, write, copies) {
-            return Some(false);
+        let path = Key::Failover(number).path();
+        let records = next.clone().map(|it| (it.id(), &it.record));
+        let (value, count) = encode_failover(records, batch.room_for(&path).min(BYTES_MAX));
+        let ids = Vec::from_iter(next.take(count).map(Program::id));
+        if ids.is_empty() {
+            return false;
         }
+        let copies = ids.iter().map(|&id| (Key::Program(id), Copy::Victim(id, number)));
+        self.unsaved.add_shared(batch, Write { path, value: Some(value) }, copies);
         self.saved_failovers.count += 1;
-        for (id, record) in record.programs {
-            self.fleet.change(id, |program| program.saving = Some(record));
+        for id in ids {
+            self.fleet.change(id, |program| program.saving = Some(program.record.clone()));
         }
-        Some(true)
+        true
     }
 
     /// The failover's record with this number has the program, whose own is now out of date.
@@ -86,6 +85,10 @@ impl Cluster {
             for &id in record.programs.keys() {
                 if self.fleet.contains(id) {
                     self.handle_saved_as_victim(id, number);
+                    // Its own record may have an older archive, on which no later failover's may rely.
+                    if !record.lacks_archives {
+                        self.unsaved.outdate(Key::Program(id));
+                    }
                 } else if unreadable.contains(&id) {
                     self.saved_failovers.awaited.entry(number).or_default().insert(id);
                 }

@@ -20,6 +20,7 @@ use super::fleet::{Executor, Program};
 use super::housekeeping::Housekeeping;
 use super::idle_modules::IdleModules;
 use super::keys::Keys;
+use super::loose_pages::{Joined, LoosePages};
 use super::policies::rebalancing::Rebalancer;
 use super::secrets::ClusterSecrets;
 use super::settings::ClusterSettings;
@@ -29,7 +30,7 @@ use super::{Cluster, Leader};
 use crate::Unreadable;
 use crate::detector::Detector;
 use crate::records::{
-    BootRecord, FailoverRecord, FailoverRecords, Key, Record, Secrets, Settings, Stored,
+    BootRecord, FailoverRecord, FailoverRecords, Key, Pages, Record, Secrets, Settings, Stored,
 };
 use crate::view::Cause;
 
@@ -42,6 +43,7 @@ pub struct Follower {
     damage: BTreeMap<Subject, Vec<Object>>,
     /// Every program is loaded with the record that these give it, so nothing else need know of them.
     failovers: FailoverRecords,
+    loose_pages: LoosePages,
     /// Programs that did not fit when they were read: their owners had ended or were not known, or their names
     /// were still those of programs that have been removed since.
     parked: BTreeMap<ProgramId, Program>,
@@ -74,6 +76,7 @@ impl Follower {
             settings: Settings::default(),
             damage: BTreeMap::new(),
             failovers: FailoverRecords::default(),
+            loose_pages: LoosePages::default(),
             parked: BTreeMap::new(),
             loose_ends: BTreeSet::new(),
             unchecked: BTreeSet::new(),
@@ -127,20 +130,49 @@ impl Follower {
                 self.unchecked.insert(id);
             }
             Record::Failover(number, record) => self.replace_failover(number, record),
+            Record::Points(id, number, page) => {
+                let joined = self.loose_pages.handle_page(id, self.pages_of(id), (number, page));
+                self.load_program(id, joined);
+            }
             Record::Program(id, found) => {
-                let found = found.map(|it| {
-                    let (spec, own, former_specs) = *it;
-                    let record = self.failovers.later_than(id, &own).cloned().unwrap_or(own);
-                    let mut program = Program::found(spec, record);
-                    program.former_specs = former_specs;
-                    program
-                });
-                self.replace_program(id, found)
+                let joined = self.loose_pages.handle_program(id, self.pages_of(id), found);
+                self.load_program(id, joined);
             }
             Record::Damage(subject, Some(objects)) => _ = self.damage.insert(subject, objects),
             Record::Damage(subject, None) => _ = self.damage.remove(&subject),
         }
         self.cluster.outputs.clear();
+    }
+
+    fn loaded(&self, id: ProgramId) -> Option<&Program> {
+        self.parked.get(&id).or_else(|| self.cluster.fleet.program(id))
+    }
+
+    fn pages_of(&self, id: ProgramId) -> Pages {
+        self.loaded(id).map(|it| it.record.archive.pages().clone()).unwrap_or_default()
+    }
+
+    fn load_program(&mut self, id: ProgramId, joined: Joined) {
+        let Some(found) = joined else { return };
+        let found = found.map(|it| {
+            let (spec, own, former_specs) = *it;
+            let record = self.failovers.later_than(id, &own).unwrap_or(own);
+            let mut program = Program::found(spec, record);
+            program.former_specs = former_specs;
+            program
+        });
+        self.replace_program(id, found);
+    }
+
+    /// The paths of the records whose pages are not those that they were saved with, and why each is unreadable.
+    fn torn(&self) -> impl Iterator<Item = (String, String)> {
+        let torn = self.loose_pages.iter().filter(|it| it.2 || self.loaded(it.0).is_some());
+        torn.map(|(id, ..)| {
+            (
+                Key::Program(id).path(),
+                format!("`points/{id}-*` are not the pages that it was saved with"),
+            )
+        })
     }
 
     fn replace_boot(&mut self, boot: Boot, record: Option<BootRecord>) {
@@ -159,10 +191,10 @@ impl Follower {
         let ids = Vec::from_iter(record.iter().flat_map(|it| it.programs.keys().copied()));
         self.failovers.set(number, record);
         for id in ids {
-            if let Some(known) = self.parked.get(&id).or_else(|| self.cluster.fleet.program(id))
+            if let Some(known) = self.loaded(id)
                 && let Some(later) = self.failovers.later_than(id, &known.record)
             {
-                let mut program = Program::found(Spec::clone(&known.spec), later.clone());
+                let mut program = Program::found(Spec::clone(&known.spec), later);
                 program.former_specs.clone_from(&known.former_specs);
                 self.replace_program(id, Some(program));
             }
@@ -232,7 +264,7 @@ impl Follower {
     }
 
     pub fn can_read_all(&self) -> bool {
-        self.unreadable.is_empty()
+        self.unreadable.is_empty() && self.torn().next().is_none()
     }
 
     pub fn boots(&self) -> &BTreeMap<Boot, BootRecord> {
@@ -244,7 +276,8 @@ impl Follower {
     }
 
     /// Begins to lead. It must have caught up with the last leader, and have passed [`Self::check`].
-    pub fn take_over(self, term: Term, heard: Vec<Heard>, now: Duration) -> Cluster {
+    pub fn take_over(mut self, term: Term, heard: Vec<Heard>, now: Duration) -> Cluster {
+        self.unreadable.extend(Vec::from_iter(self.torn()));
         let (mut cluster, mut loose_ends) = (self.cluster, self.loose_ends);
         let mut parked = self.parked;
         cluster.unreadable = UnreadableRecords::new(self.unreadable);
@@ -264,6 +297,7 @@ impl Follower {
         cluster.begin_term();
         cluster.inherit_nodes(parked.into_values().collect());
         cluster.inherit_failover_records(&self.failovers);
+        cluster.delete_stray_pages(&self.loose_pages);
         cluster.idle_modules = IdleModules::new(&cluster.fleet, &cluster.apps);
         if !heard.is_empty() {
             cluster.detector.expect_anchors();
@@ -323,6 +357,14 @@ impl Cluster {
             }
         }
         self.fleet.recall_departures(|it| live.contains_key(&it.boot));
+    }
+
+    /// An operator may have given a program up by deleting its record.
+    fn delete_stray_pages(&mut self, loose: &LoosePages) {
+        let unreadable = BTreeSet::from_iter(self.unreadable.programs());
+        for (id, pages, _) in loose.iter().filter(|it| !unreadable.contains(&it.0)) {
+            pages.numbers().for_each(|it| self.unsaved.routinely(Key::Points(id, it)));
+        }
     }
 
     /// An operator may have had the node forgotten.

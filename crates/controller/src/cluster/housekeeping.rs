@@ -509,8 +509,11 @@ impl Housekeeping {
     }
 
     fn review_scanned(&mut self, facts: &Facts) {
-        for _ in 0..SCANNED_PER_TICK {
-            let Some((id, stored)) = self.scanned.pop_first() else { return };
+        let mut spent = 0;
+        while spent < SCANNED_PER_TICK
+            && let Some((id, stored)) = self.scanned.pop_first()
+        {
+            spent += facts.fleet.weight_of(id);
             let needs_cleanup = match facts.fleet.program(id) {
                 Some(_) => {
                     let list = keep::list(id, facts.fleet, facts.forks);

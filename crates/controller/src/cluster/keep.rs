@@ -13,6 +13,22 @@ use crate::records::ProgramRecord;
 /// The checkpoints of `id` that any record names which the next leader might find, or that this one may yet write.
 /// The program itself may have been removed.
 pub fn list(id: ProgramId, fleet: &Fleet, forks: &Forks) -> KeepList {
+    gather(id, fleet, forks, Detail::All)
+}
+
+/// The part of that which executors keep too. It costs the same however many points the program has.
+pub fn holders_list(id: ProgramId, fleet: &Fleet, forks: &Forks) -> KeepList {
+    gather(id, fleet, forks, Detail::ForHolders).for_holders()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Detail {
+    All,
+    /// Of the points that are saved, it then only matters which layer is the newest.
+    ForHolders,
+}
+
+fn gather(id: ProgramId, fleet: &Fleet, forks: &Forks, detail: Detail) -> KeepList {
     let program = fleet.program(id).filter(|it| it.keeps_history() || !it.has_ended());
     let mut list = program.map(own_list).unwrap_or_default();
     for fork in fleet.each(forks.of(id)) {
@@ -24,18 +40,25 @@ pub fn list(id: ProgramId, fleet: &Fleet, forks: &Forks) -> KeepList {
     let others = fleet.each(forks.of(id)).filter(|it| it.id() != id);
     // Only its own saved record can say that a running program has passed a checkpoint.
     let is_running = program.is_some_and(|it| it.records().any(|it| it.owner().is_some()));
-    fleet.program(id).inspect(|it| pin(&mut list, id, it, true));
-    others.for_each(|it| pin(&mut list, id, it, !is_running));
+    fleet.program(id).inspect(|it| pin(&mut list, id, it, true, detail));
+    others.for_each(|it| pin(&mut list, id, it, !is_running, detail));
     list
 }
 
 /// Adds what the records of `program` name of `id` that only the store keeps.
-fn pin(list: &mut KeepList, id: ProgramId, program: &Program, may_condemn: bool) {
+fn pin(list: &mut KeepList, id: ProgramId, program: &Program, may_condemn: bool, detail: Detail) {
     let (own, saved) = (program.id(), program.saved.as_ref());
     let later = program.saving.iter().chain([&program.record]).filter(|it| Some(*it) != saved);
     for (record, is_saved) in
         saved.map(|it| (it, true)).into_iter().chain(later.map(|it| (it, false)))
     {
+        if detail == Detail::ForHolders && saved.is_some_and(|it| it.archive == record.archive) {
+            let newest = record.archive.newest_layer().filter(|_| own == id);
+            newest.into_iter().for_each(|it| list.pin(&[it], is_saved && may_condemn));
+            let inherited = record.kept_parents().filter(|it| it.id == id);
+            inherited.for_each(|it| list.pin(&it.checkpoint.layers, is_saved && may_condemn));
+            continue;
+        }
         let pinned = record.pinned(own).filter(|it| it.0 == id);
         pinned.for_each(|(_, it)| list.pin(&it.layers, is_saved && may_condemn));
         let segments = record.segments(own).filter(|it| it.subject() == Subject::Program(id));
@@ -56,7 +79,7 @@ fn own_list(program: &Program) -> KeepList {
 
 impl Cluster {
     pub(super) fn holders_list(&self, id: ProgramId) -> KeepList {
-        list(id, &self.fleet, &self.forks).for_holders()
+        holders_list(id, &self.fleet, &self.forks)
     }
 
     /// Tells the owner that has been given the program, which a later record may already have left.

@@ -53,6 +53,7 @@ mod keys;
 mod last_output;
 mod left_behind;
 mod long_sleep;
+mod loose_pages;
 mod lost_history;
 mod masks;
 mod membership;

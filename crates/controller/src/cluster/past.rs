@@ -28,7 +28,7 @@ impl Cluster {
             let reported = self.fleet.executor(owner).map(|it| it.vitals.watermarks);
             saved.into_iter().chain(reported).for_each(|it| history.narrow(it));
         }
-        let (archive, specs) = (&program.record.archive, self.specs_of(program));
+        let (archive, specs) = (&program.record.archive, self.specs_of(program).collect());
         let mut points = Vec::new();
         for (point, shortcuts) in archive.points() {
             points.push(point.clone());
@@ -122,7 +122,7 @@ impl Cluster {
     }
 
     /// Those of its past that the leader knows.
-    pub(super) fn specs_of(&self, program: &Program) -> Vec<Arc<Spec>> {
+    pub(super) fn specs_of(&self, program: &Program) -> impl Iterator<Item = Arc<Spec>> {
         let Program { spec, record, former_specs, .. } = program;
         let old_code = record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
         let hand_overs = record.archive.hand_overs().filter_map(|(uid, code)| Some((uid, code?)));
@@ -131,7 +131,7 @@ impl Cluster {
             let successor = Spec { predecessor: Some(uid.clone()), ..Spec::clone(spec) };
             self.apps.before_upgrade(&successor, code).map(Arc::new)
         });
-        [spec].into_iter().chain(former_specs).cloned().chain(remade).collect()
+        [spec].into_iter().chain(former_specs).cloned().chain(remade)
     }
 
     pub(super) fn is_responsive(&self, executor: Boot) -> bool {

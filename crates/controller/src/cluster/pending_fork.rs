@@ -65,7 +65,7 @@ impl PendingFork {
         clock: Duration,
     ) -> Result<Self, Refusal> {
         // Its kept points outlast its end.
-        let has_points = fork.before.is_some() && parent.record.archive.points().next().is_some();
+        let has_points = fork.before.is_some() && parent.record.archive.has_points();
         if let Some(why) = parent.why_no_past().filter(|_| parent.has_past() || !has_points) {
             return Err(Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name)));
         }

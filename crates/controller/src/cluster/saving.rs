@@ -10,9 +10,7 @@ use driftwood_protocol::{Boot, KeyRing, ProgramId};
 
 use super::unsaved::Copy;
 use super::{Cluster, Output};
-use crate::records::{
-    BootRecord, Key, ProgramRecord, Specs, Write, encode, encode_compactly, spec_path,
-};
+use crate::records::{BootRecord, Key, ProgramRecord, Specs, Write, encode, spec_path};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Unavailable;
 
@@ -78,20 +76,19 @@ impl Cluster {
     pub(super) fn begin_commit(&mut self) {
         let Some(mut batch) = self.unsaved.poll_batch() else { return };
         loop {
-            match self.add_failover_record(&mut batch) {
-                Some(true) => continue,
-                Some(false) => break,
-                None => {}
+            if self.add_failover_record(&mut batch) {
+                continue;
             }
             let Some(key) = self.unsaved.next_key(&batch) else { break };
             let mut writes = Vec::new();
             let copy = self.write(&key, &mut writes);
-            let has_spec = writes.len() > 1;
             let receipts = self.teams.receipts.waiting_for(&key);
             for &slot in &receipts {
                 self.write(&Key::Receipt(slot), &mut writes);
             }
             let program = if let Key::Program(id) = key { Some(id) } else { None };
+            let has_spec =
+                program.is_some_and(|id| writes.first().is_some_and(|it| it.path == spec_path(id)));
             // What a rewind leaves behind is kept by the very commit that drops it from the program.
             let fork = program.and_then(|id| self.rewinds.unsaved_fork(id));
             let fork = fork.map(|id| (id, self.write(&Key::Program(id), &mut writes)));
@@ -149,9 +146,16 @@ impl Cluster {
                     let value = record.map(|_| self.leader.encrypt_compactly(&specs));
                     writes.push(Write { path: spec_path(id), value });
                 }
+                let [old, new] = [program.saved.as_ref(), record]
+                    .map(|it| it.map(|it| it.archive.pages().clone()).unwrap_or_default());
+                for (page, value) in new.changes_since(&old) {
+                    writes.push(Write { path: Key::Points(id, page).path(), value });
+                }
                 program.saving = record.cloned();
-                (record.map(encode_compactly), Copy::Program(id))
+                (record.map(ProgramRecord::own_value), Copy::Program(id))
             }
+            // Only one that has no program is unsaved by itself.
+            Key::Points(..) => (None, Copy::Unneeded),
             // It is unsaved only once it can go.
             Key::Failover(_) => (None, Copy::Unneeded),
             &Key::Access(id) => {

@@ -29,7 +29,7 @@ impl UnreadableRecords {
     /// that has been revoked, and lose its secrets.
     pub fn programs(&self) -> impl Iterator<Item = ProgramId> {
         self.0.keys().filter_map(|path| match Key::of_path(path)? {
-            Key::Program(id) | Key::Access(id) => Some(id),
+            Key::Program(id) | Key::Points(id, _) | Key::Access(id) => Some(id),
             _ => None,
         })
     }

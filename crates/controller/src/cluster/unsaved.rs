@@ -146,6 +146,10 @@ impl Unsaved {
         self.lease_is_due = now >= self.last_begun_at + renew_every;
     }
 
+    pub fn outdate(&mut self, key: Key) {
+        self.outdated.all.insert(key);
+    }
+
     pub fn is_outdated(&self, key: &Key) -> bool {
         self.outdated.all.contains(key)
     }
@@ -187,6 +191,14 @@ pub struct Batch {
     bytes: usize,
     writes: Vec<Write>,
     copies: BTreeMap<Key, Copy>,
+}
+
+impl Batch {
+    /// The size of the largest value that it could yet take under `path`.
+    pub fn room_for(&self, path: &str) -> usize {
+        COMMIT_BYTES_MAX
+            .saturating_sub(self.bytes + size(&Write { path: path.into(), value: None }))
+    }
 }
 
 /// Each path is also in the list of changes, in quotes and with a comma.
@@ -242,24 +254,20 @@ impl Unsaved {
     }
 
     /// In the order in which they will be taken.
-    pub fn urgent_keys(&self) -> impl Iterator<Item = &Key> {
+    pub fn urgent_keys(&self) -> impl Iterator<Item = &Key> + Clone {
         self.urgent.iter()
     }
 
-    /// Has one write stand for these urgent keys, unless it does not fit.
+    /// Has one write stand for these urgent keys. The batch must have [room](Batch::room_for) for it.
     pub fn add_shared(
         &mut self,
         batch: &mut Batch,
         write: Write,
         copies: impl Iterator<Item = (Key, Copy)>,
-    ) -> bool {
-        let fits = batch.bytes + size(&write) <= COMMIT_BYTES_MAX;
-        if fits {
-            batch.bytes += size(&write);
-            batch.writes.push(write);
-            batch.copies.extend(copies.inspect(|(key, _)| _ = self.urgent.remove(key)));
-        }
-        fits
+    ) {
+        batch.bytes += size(&write);
+        batch.writes.push(write);
+        batch.copies.extend(copies.inspect(|(key, _)| _ = self.urgent.remove(key)));
     }
 
     /// The writes of this record have been added with those of another.

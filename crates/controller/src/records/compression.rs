@@ -5,9 +5,11 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::io::{self, Write};
 
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{MAGICNUMBER, get_frame_content_size};
+use zstd::stream::write::Encoder;
+use zstd::zstd_safe::{MAGICNUMBER, compress_bound, get_frame_content_size};
 
 const DICTIONARY: &[u8] = include_bytes!("dictionary.txt");
 const LEVEL: i32 = 3;
@@ -29,12 +31,49 @@ pub fn compress(json: &[u8]) -> Vec<u8> {
     COMPRESSOR.with_borrow_mut(|it| it.compress(json)).expect("any bytes can be compressed")
 }
 
+/// Compresses as many of the first `items` as fit into `room` bytes, with commas between them and the `ends` around.
+/// Returns how many those are.
+pub fn compress_list(
+    [opening, closing]: [&[u8]; 2],
+    items: impl Iterator<Item = Vec<u8>>,
+    room: usize,
+) -> (Vec<u8>, usize) {
+    let write = |compressor: &mut Compressor<'static>| -> io::Result<_> {
+        let mut frame = Encoder::with_context(Vec::new(), compressor.context_mut());
+        frame.write_all(opening)?;
+        // Only a flush tells how small its input has become.
+        let (mut flushed, mut unflushed) = (0, opening.len());
+        let (mut json_bytes, mut count) = (opening.len() + closing.len(), 0);
+        for item in items {
+            let more = 1 + item.len();
+            let fits = |flushed: usize, rest: usize| {
+                flushed + compress_bound(rest + more + closing.len()) <= room
+            };
+            if !fits(flushed, unflushed) {
+                frame.flush()?;
+                (flushed, unflushed) = (frame.get_ref().len(), 0);
+            }
+            if !fits(flushed, unflushed) || json_bytes + more > JSON_BYTES_MAX {
+                break;
+            }
+            frame.write_all(if count == 0 { b"" } else { b"," })?;
+            frame.write_all(&item)?;
+            (unflushed, json_bytes, count) = (unflushed + more, json_bytes + more, count + 1);
+        }
+        frame.write_all(closing)?;
+        Ok((frame.finish()?, count))
+    };
+    COMPRESSOR.with_borrow_mut(write).expect("any bytes can be compressed")
+}
+
 /// The JSON in `body`, compressed or not. No JSON begins as a zstd frame does.
 pub fn decompress(body: &[u8]) -> Result<Cow<'_, [u8]>, String> {
     if !body.starts_with(&MAGICNUMBER.to_le_bytes()) {
         return Ok(body.into());
     }
-    let bytes = get_frame_content_size(body).ok().flatten().and_then(|it| usize::try_from(it).ok());
+    // A list does not say its length.
+    let bytes = get_frame_content_size(body).ok().map(|it| it.unwrap_or(JSON_BYTES_MAX as u64));
+    let bytes = bytes.and_then(|it| usize::try_from(it).ok());
     let bytes = bytes.filter(|it| *it <= JSON_BYTES_MAX).ok_or("its length is damaged")?;
     let json = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(body, bytes));
     json.map(Cow::Owned).map_err(|error| error.to_string())

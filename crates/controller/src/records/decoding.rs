@@ -7,7 +7,7 @@ use driftwood_protocol::control::Access;
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, KeyRing, ProgramId, Retry, Spec};
 
 use super::{
-    App, BootRecord, FailoverRecord, FormerSpecs, Key, NameDigest, ProgramRecord, Receipt,
+    App, BootRecord, FailoverRecord, FormerSpecs, Key, NameDigest, Page, ProgramRecord, Receipt,
     Reservation, Revisions, Secrets, Settings, decode, decrypt, split_level,
 };
 use crate::Vault;
@@ -22,7 +22,7 @@ pub struct Stored<'a> {
 }
 
 /// A program's spec, its record and its former specs.
-type StoredProgram = (Spec, ProgramRecord, Vec<Arc<Spec>>);
+pub type StoredProgram = (Spec, ProgramRecord, Vec<Arc<Spec>>);
 
 /// A record, or that there is none.
 #[allow(clippy::large_enum_variant, reason = "each is taken in as soon as it has been decoded")]
@@ -39,6 +39,8 @@ pub enum Record {
     Reservation(NameDigest, Option<Reservation>),
     Access(ProgramId, Option<Access>),
     Failover(u64, Option<FailoverRecord>),
+    Points(ProgramId, u64, Option<Page>),
+    /// Its archive lacks its pages.
     Program(ProgramId, Option<Box<StoredProgram>>),
     Damage(Subject, Option<Vec<Object>>),
 }
@@ -65,6 +67,9 @@ impl Stored<'_> {
             Key::Reservation(name) => Record::Reservation(name, value.map(decode).transpose()?),
             Key::Access(id) => Record::Access(id, value.map(|it| decrypt(it, vault)).transpose()?),
             Key::Failover(number) => Record::Failover(number, value.map(decode).transpose()?),
+            Key::Points(id, page) => {
+                Record::Points(id, page, value.map(|it| Page::read(page, it)).transpose()?)
+            }
             Key::Program(id) => Record::Program(
                 id,
                 value.map(|it| program(it, spec, vault).map(Box::new)).transpose()?,
@@ -105,9 +110,9 @@ fn program(value: &[u8], spec: Option<&[u8]>, vault: &Vault) -> Result<StoredPro
     let mut record: ProgramRecord = decode(value)?;
     record.recover_parent(&spec.name, &spec.app);
     record.migrate_hold();
-    let FormerSpecs { former } = match record.archive.uncopied_since_ms() {
-        Some(_) => decrypt(stored, vault)?,
-        None => FormerSpecs::default(),
+    let FormerSpecs { former } = match record.archive.may_await_copy() {
+        true => decrypt(stored, vault)?,
+        false => FormerSpecs::default(),
     };
     Ok((spec, record, former))
 }

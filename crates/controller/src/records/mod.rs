@@ -15,6 +15,7 @@
 //!   reserved/DIGEST     Reservation
 //!   specs/ID            Specs, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
+//!   points/ID-N         a Page of that program's older points; written and deleted in the same commit as its record
 //!   damage/SUBJECT      the Objects of a program or module that the checkpoint store lacks a good copy of
 //!   changes/N           Changes, by which followers keep up
 //! ```
@@ -54,11 +55,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::App;
-pub use self::archive::{Archive, inherited};
+pub use self::archive::{Archive, Page, Pages, inherited};
 pub use self::boot::{BootRecord, Seal};
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
-pub use self::decoding::{Record, Stored};
-pub use self::failover::{FailoverRecord, FailoverRecords};
+pub use self::decoding::{Record, Stored, StoredProgram};
+pub use self::failover::{FailoverRecord, FailoverRecords, encode_failover};
 pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::{LongSleep, SleepClock};
 pub use self::receipt::Receipt;
@@ -73,9 +74,9 @@ pub use self::value::{
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
-pub const DIRECTORIES: [&str; 10] = [
+pub const DIRECTORIES: [&str; 11] = [
     "cluster", "boots", "apps", "reserved", "specs", "programs", "access", "damage", "calls",
-    "receipts",
+    "receipts", "points",
 ];
 pub const LEASE_KEY: &str = "cluster/leader";
 
@@ -98,6 +99,8 @@ pub enum Key {
     Access(ProgramId),
     /// Before the programs, so that a controller which reads everything loads each of them once.
     Failover(u64),
+    /// Likewise.
+    Points(ProgramId, u64),
     Program(ProgramId),
     Damage(Subject),
 }
@@ -116,6 +119,7 @@ impl Key {
             Self::App(name) => format!("apps/{name}"),
             Self::Reservation(name) => format!("reserved/{:032x}", name.0),
             Self::Failover(number) => format!("cluster/failover-{number}"),
+            Self::Points(id, page) => format!("points/{id}-{page}"),
             Self::Program(id) => format!("programs/{id}"),
             Self::Access(id) => format!("access/{id}"),
             Self::Damage(Subject::Program(id)) => format!("damage/program-{id}"),
@@ -141,6 +145,10 @@ impl Key {
                 Self::Reservation(NameDigest(u128::from_str_radix(name, 16).ok()?))
             }
             ("programs" | "specs", program) => Self::Program(id(program)?),
+            ("points", name) => {
+                let (program, page) = name.split_once('-')?;
+                Self::Points(id(program)?, page.parse().ok()?)
+            }
             ("access", program) => Self::Access(id(program)?),
             ("damage", subject) => Self::Damage(match subject.split_once('-')? {
                 ("program", program) => Subject::Program(id(program)?),
@@ -424,6 +432,11 @@ impl ProgramRecord {
     pub fn belongs_to(&self) -> Option<ProgramId> {
         let parent = self.history.parent().map(|it| it.forks.last().map_or(it.id, |last| last.id));
         self.left_by.or(parent).filter(|_| self.is_left())
+    }
+
+    /// The value for its own key, which leaves out its [`Pages`].
+    pub fn own_value(&self) -> Bytes {
+        encode_compactly(&Self { archive: self.archive.without_pages(), ..self.clone() })
     }
 
     /// Every span that must be kept.

@@ -22,7 +22,7 @@ impl ProgramRecord {
 
     /// Whether it has anything that the leader must copy, move to a new key, or let expire.
     pub fn keeps_past(&self) -> bool {
-        self.archive.points().next().is_some() || self.is_only_kept()
+        self.archive.has_points() || self.is_only_kept()
     }
 
     /// The pasts that its lineages and its kept points begin with.

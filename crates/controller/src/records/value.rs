@@ -14,7 +14,7 @@ use driftwood_protocol::FormatLevel;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::compression::{compress, decompress};
+use super::compression::{compress, compress_list, decompress};
 use crate::Vault;
 
 pub fn encode(record: &impl Serialize) -> Bytes {
@@ -27,6 +27,17 @@ pub fn encrypt(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes
 
 pub fn encode_compactly(record: &impl Serialize) -> Bytes {
     with_level(&compress(&to_json(record)))
+}
+
+/// The compact value of a JSON object that has as many of the first `members` between its `ends` as fit into `room`
+/// bytes, and how many those are.
+pub(super) fn encode_object(
+    ends: [&[u8]; 2],
+    members: impl Iterator<Item = Vec<u8>>,
+    room: usize,
+) -> (Bytes, usize) {
+    let (body, count) = compress_list(ends, members, room.saturating_sub(with_level(&[]).len()));
+    (with_level(&body), count)
 }
 
 pub fn encrypt_compactly(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {

@@ -86,10 +86,14 @@ impl Cluster {
 
     /// The keys of the segments that its saved record keeps for a day, so that an upgrade can be undone.
     pub fn hand_over_segments(&self, program: ProgramId) -> Vec<String> {
-        let is_its = |key: &String| Subject::of_key(key) == Some(Subject::Program(program));
-        let key = self.metadata.keys("programs").into_iter().find(is_its);
-        let record = key.and_then(|key| self.metadata.roles().last_record(&key));
-        let kept = record.and_then(|it| driftwood_controller::hand_over_segments_in_record(&it));
+        let mut records = self.metadata.values("programs").into_iter();
+        let record = records.find(|it| it.0 == format!("programs/{program}"));
+        let mut pages = self.metadata.values("points");
+        pages.retain(|it| it.0.starts_with(&format!("points/{program}-")));
+        let kept = record.map(|it| {
+            driftwood_controller::hand_over_segments_in_record(&it.1, &pages)
+                .expect("a record and its pages are written together")
+        });
         kept.iter().flatten().map(|it| it.key(program)).collect()
     }
 

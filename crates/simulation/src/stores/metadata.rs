@@ -32,8 +32,13 @@ impl Metadata {
 
     /// Reads directly, with no network delay or faults.
     pub fn keys(&self, dir: &str) -> Vec<String> {
+        self.values(dir).into_iter().map(|(key, _)| key).collect()
+    }
+
+    /// The same, with the values.
+    pub fn values(&self, dir: &str) -> Vec<(String, bytes::Bytes)> {
         let listed = at_once(self.table.list(dir)).expect("the directory is well named");
-        listed.into_iter().map(|(key, _)| key).collect()
+        listed.into_iter().map(|(key, it)| (key, it.value)).collect()
     }
 
     /// The keys of the failovers' records.

@@ -37,7 +37,7 @@ impl<'a> Facts<'a> {
     /// The same, without those that only kept points name. Nothing waits for those but the scrub.
     pub(super) fn needed(&self, subject: &Subject) -> BTreeSet<Object> {
         let &Subject::Program(id) = subject else { return self.named(subject) };
-        keep::list(id, self.fleet, self.forks).for_holders().objects(id)
+        keep::holders_list(id, self.fleet, self.forks).objects(id)
     }
 
     /// Whether it is a segment whose loss has been told of.

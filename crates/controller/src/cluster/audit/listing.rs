@@ -57,7 +57,8 @@ impl Listings {
             self.step = Step::Gathering(None, Vec::new());
         }
         let Step::Gathering(cursor, objects) = &mut self.step else { return None };
-        for _ in 0..PER_TICK {
+        let mut spent = 0;
+        while spent < PER_TICK {
             *cursor = facts.subject_after(cursor.as_ref());
             let Some(subject) = cursor else {
                 let objects = std::mem::take(objects);
@@ -65,6 +66,7 @@ impl Listings {
                 return Some(objects);
             };
             objects.extend(facts.named(subject));
+            spent += facts.program(subject).map_or(1, |it| it.record.archive.weight());
         }
         None
     }

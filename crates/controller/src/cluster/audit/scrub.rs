@@ -64,8 +64,8 @@ impl Scrub {
             };
             let is_left_out = self.pass_began_at != self.full_pass_began_at
                 && facts.program(subject).is_some_and(|it| it.activity == Activity::Running);
-            let named = facts.named(subject);
-            if !is_left_out && !named.is_empty() {
+            let named = if is_left_out { Default::default() } else { facts.named(subject) };
+            if !named.is_empty() {
                 let bytes = total_bytes(&named).saturating_add(named.len() as u64 * REQUEST_BYTES);
                 let rate = BYTES_PER_MS_PER_EXECUTOR * executors as u64;
                 let rest = Duration::from_micros(bytes.saturating_mul(1_000) / rate);

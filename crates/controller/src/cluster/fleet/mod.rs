@@ -311,6 +311,11 @@ impl Fleet {
         self.programs.get(&id).or_else(|| self.packed.get(id))
     }
 
+    /// See [`Archive::weight`](crate::records::Archive::weight).
+    pub fn weight_of(&self, id: ProgramId) -> usize {
+        self.program(id).map_or(1, |it| it.record.archive.weight())
+    }
+
     pub fn named(&self, name: &str) -> Option<&Program> {
         self.program(*self.names.get(name)?)
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Program;
-use crate::records::{ChildOf, LongSleep, ProgramRecord, to_json};
+use crate::records::{ChildOf, LongSleep, Pages, ProgramRecord, decode, to_json};
 use crate::view::PastIncarnation;
 
 #[derive(Default)]
@@ -31,6 +31,7 @@ pub struct Packed {
 struct Entry {
     template: Arc<[u8]>,
     own: Box<[u8]>,
+    pages: Pages,
     decoded: OnceLock<Box<Program>>,
 }
 
@@ -53,7 +54,7 @@ struct Own {
     started_by: Option<String>,
     reserved: Option<Tenure>,
     unused_since_ms: Option<u64>,
-    /// The record's other fields as JSON, unless all have their defaults.
+    /// The record's other fields as a compact value, unless all have their defaults.
     rest: Option<Vec<u8>>,
 }
 
@@ -105,6 +106,7 @@ impl Packed {
         let mut spec = Arc::unwrap_or_clone(spec);
         let id = take(&mut spec.id);
         *self.modules.entry(spec.module.clone()).or_default() += 1;
+        let pages = record.archive.pages().undecoded();
         let own = Own {
             uid: take(&mut spec.uid),
             predecessor: spec.predecessor.take(),
@@ -121,13 +123,13 @@ impl Packed {
             started_by: record.started_by.take(),
             reserved: record.reserved.take(),
             unused_since_ms: record.unused_since_ms.take(),
-            rest: (record != ProgramRecord::default()).then(|| to_json(&record).into()),
+            rest: (record != ProgramRecord::default()).then(|| record.own_value().into()),
         };
         let own = postcard::to_stdvec(&own).expect("it is plain data")[..].into();
         let json = to_json(&spec);
         let template = self.templates.get(&json[..]).cloned().unwrap_or_else(|| json[..].into());
         self.templates.insert(template.clone());
-        self.entries.insert(id, Entry { template, own, decoded: OnceLock::new() });
+        self.entries.insert(id, Entry { template, own, pages, decoded: OnceLock::new() });
     }
 
     pub fn remove(&mut self, id: ProgramId) -> Option<Program> {
@@ -152,7 +154,7 @@ impl Entry {
         let mut spec: Spec = serde_json::from_slice(&self.template).expect(OURS);
         let env = spec.own_env.iter().zip(own.env);
         spec.env.extend(env.filter_map(|(name, value)| Some((name.clone(), value?))));
-        let rest = own.rest.map(|json| serde_json::from_slice(&json).expect(OURS));
+        let rest = own.rest.map(|value| decode(&value).expect(OURS));
         let mut record = ProgramRecord {
             epoch: own.epoch,
             long_sleep: own.long_sleep,
@@ -167,6 +169,7 @@ impl Entry {
             ..rest.unwrap_or_default()
         };
         record.history.latest.checkpoint = own.checkpoint;
+        assert!(record.archive.join_pages(&self.pages.undecoded()), "{OURS}");
         Program::found(
             Spec { id, uid: own.uid, predecessor: own.predecessor, name: own.name, ..spec },
             record,

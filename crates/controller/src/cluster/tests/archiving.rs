@@ -43,6 +43,11 @@ pub fn checkpoint(world: &mut World, serial: u64) -> Layer {
 
 /// Answers the orders to copy that have come, and returns them.
 pub fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
+    answer_after(world, failure, 20_000)
+}
+
+/// The same, with records that take so long to replay.
+pub fn answer_after(world: &mut World, failure: Option<Unread>, ran_ms: u64) -> Vec<Copying> {
     let mut orders = Vec::new();
     for (name, node) in &mut world.nodes {
         for order in node.received.extract_if(.., |it| matches!(it, Order::CopyRecords(_))) {
@@ -66,7 +71,7 @@ pub fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
             key_id: world.nodes[name].vitals.keys.writes,
             under: Some(order.program).filter(|it| *it != order.author()),
         };
-        let copied = Copied { segment: Some(segment), ran_ms: 20_000, is_partial: false };
+        let copied = Copied { segment: Some(segment), ran_ms, is_partial: false };
         let outcome = failure.clone().map_or(Ok(copied), Err);
         world.report(name, Report::RecordsCopied(order.program, order.ticket, outcome));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::cluster::{Cluster, Follower, Leader};
+use crate::cluster::{Cluster, Follower, Leader, keep};
 use crate::records::{Key, Stored};
 
 pub struct Following {
@@ -59,7 +59,9 @@ pub fn derived(cluster: &mut Cluster) -> Vec<String> {
     let programs = fleet.each(fleet.names().values()).map(|it| {
         let id = it.id();
         let family = (families.parent(id), Vec::from_iter(families.children(id)));
-        format!("{:?}", (&it.spec, &it.saved, family, crate::cluster::keep::list(id, fleet, forks)))
+        let list = keep::list(id, fleet, forks);
+        assert_eq!(keep::holders_list(id, fleet, forks), list.clone().for_holders());
+        format!("{:?}", (&it.spec, &it.saved, family, list))
     });
     let executors = fleet.executors().values().map(|it| {
         format!(

@@ -1,5 +1,6 @@
 //! The state machine against scripted nodes and stores, in virtual time.
 
+mod ages;
 mod anchors;
 mod archiving;
 mod audit;
@@ -31,6 +32,7 @@ mod memory;
 mod moves;
 mod node;
 mod outages;
+mod pages;
 mod placer;
 mod pressure;
 mod receipts;

@@ -23,8 +23,7 @@ impl Archive {
             end,
             ..Copying::default()
         };
-        if let Some(KeptPoint { point, is_broken, .. }) =
-            self.points.iter().find(|it| it.uncopied > 0)
+        if let Some(KeptPoint { point, is_broken, .. }) = self.uncopied().find(|it| it.uncopied > 0)
         {
             let Lineage { segments, spans, .. } = &point.lineage;
             let segments = if *is_broken { &[][..] } else { segments };
@@ -54,8 +53,7 @@ impl Archive {
     pub fn handle_copied(&mut self, order: &Copying, copied: Copied, current: KeyId, now_ms: u64) {
         if order.inherited_from.is_some() {
             if order.serial == self.next_serial {
-                self.parents_mut()
-                    .for_each(|it| inherited::handle_copied(it, order, &copied, current));
+                self.change_parents(|it| inherited::handle_copied(it, order, &copied, current));
                 self.next_serial += 1;
             }
             return;
@@ -72,78 +70,84 @@ impl Archive {
         let index =
             self.points.iter().position(is_its).filter(|_| order.serial == self.next_serial);
         let Some(index) = index else { return };
-        let kept = &mut self.points[index];
         self.next_serial += u64::from(copied.segment.is_some());
-        order.replace_in(&mut kept.point.lineage.segments, copied.segment, current);
-        let Some(last) = order.spans.last() else { return };
-        (kept.ran_ms, kept.uncopied_since_ms) = (kept.ran_ms.saturating_add(copied.ran_ms), now_ms);
-        if copied.is_partial {
-            return;
-        }
-        let (stored_until, point) = (kept.point.stored_until(), &mut kept.point);
-        if point.end == order.end {
-            (point.lineage.spans, point.end, kept.uncopied) = (Vec::new(), Some(stored_until), 0);
-        } else {
-            // A checkpoint can fall between two chunks of one entry.
-            let shared = Position(last.range().end.0.saturating_sub(1));
-            point.lineage.spans.retain(|it| it.epoch >= last.epoch);
-            let same = point.lineage.spans.iter_mut().filter(|it| it.epoch == last.epoch);
-            same.for_each(|it| it.from = it.from.max(shared).min(it.range().end));
-            kept.uncopied = kept.uncopied.saturating_sub(1).max(1);
-        }
-        let Lineage { segments, parent, .. } = &kept.point.lineage;
-        if kept.uncopied == 0 && !kept.is_pinned() {
-            if segments.is_empty() {
-                self.points.remove(index);
-            } else if parent.is_some()
-                && !kept.ends_awake
-                && segments.iter().all(|it| it.turns.is_empty())
-            {
-                // It would keep another program's past for nothing.
-                kept.drop_start();
+        let is_complete = !order.spans.is_empty() && !copied.is_partial;
+        let is_empty = self.points.change(index, |kept| {
+            order.replace_in(&mut kept.point.lineage.segments, copied.segment, current);
+            if !order.spans.is_empty() {
+                kept.ran_ms = kept.ran_ms.saturating_add(copied.ran_ms);
+                kept.uncopied_since_ms = now_ms;
             }
+            is_complete && kept.drop_copied_spans(order)
+        });
+        if is_empty {
+            self.points.remove(index);
         }
-        self.drop_spare_shortcuts();
+        if is_complete {
+            self.drop_spare_shortcuts();
+        }
     }
 
     /// The journal has lost what this `order` wanted, so its turns are missing.
     pub fn give_up(&mut self, order: &Copying) {
         if order.inherited_from.is_none() {
-            return self
-                .points
-                .iter_mut()
-                .filter(|it| it.uncopied > 0)
-                .take(1)
-                .for_each(KeptPoint::give_up);
+            let oldest = self.points.iter().position(|it| it.uncopied > 0);
+            return oldest.into_iter().for_each(|it| self.points.change(it, KeptPoint::give_up));
         }
-        let is_its = |it: &&mut KeptPoint| {
-            it.point
-                .lineage
-                .parent
-                .as_ref()
-                .is_some_and(|it| inherited::place_of(order, it).is_some())
+        let is_its = |it: &KeptPoint| {
+            let parent = it.point.lineage.parent.as_ref();
+            parent.is_some_and(|it| inherited::place_of(order, it).is_some())
         };
-        self.points.iter_mut().filter(is_its).for_each(KeptPoint::drop_start);
+        self.points.change_each(is_its, KeptPoint::drop_start);
     }
 
     /// Lets go of the oldest spans, if those have waited since before this time. A way back waits for its whole day.
     pub fn give_up_older_than(&mut self, since_ms: u64) {
-        let oldest = self.points.iter_mut().find(|it| it.has_spans() && !it.is_pinned());
-        oldest
-            .filter(|it| it.uncopied_since_ms < since_ms)
-            .into_iter()
-            .for_each(KeptPoint::give_up);
+        let oldest =
+            self.points.iter().enumerate().find(|(_, it)| it.has_spans() && !it.is_pinned());
+        if let Some((index, _)) = oldest.filter(|(_, it)| it.uncopied_since_ms < since_ms) {
+            self.points.change(index, KeptPoint::give_up);
+        }
     }
 
     /// A reading has found this `segment` under an older key than the record says, as after a restore.
     pub fn handle_old_key(&mut self, own: ProgramId, segment: &Object) {
-        let all = self.points.iter_mut().flat_map(|it| &mut it.point.lineage.segments);
-        all.filter(|it| it.object(own) == *segment).for_each(|it| it.key_id = KeyId::default());
-        self.parents_mut().for_each(|it| inherited::handle_old_key(it, segment));
+        let forget_key = |kept: &mut KeptPoint| {
+            let same =
+                kept.point.lineage.segments.iter_mut().filter(|it| it.object(own) == *segment);
+            same.for_each(|it| it.key_id = KeyId::default());
+        };
+        self.points.change_each(|_| true, forget_key);
+        self.change_parents(|it| inherited::handle_old_key(it, segment));
     }
 }
 
 impl KeptPoint {
+    /// A segment has all that the spans of this `order` held. Returns whether the point turns out to have no records.
+    fn drop_copied_spans(&mut self, order: &Copying) -> bool {
+        let (stored_until, point) = (self.point.stored_until(), &mut self.point);
+        if point.end == order.end {
+            (point.lineage.spans, point.end, self.uncopied) = (Vec::new(), Some(stored_until), 0);
+        } else if let Some(last) = order.spans.last() {
+            // A checkpoint can fall between two chunks of one entry.
+            let shared = Position(last.range().end.0.saturating_sub(1));
+            point.lineage.spans.retain(|it| it.epoch >= last.epoch);
+            let same = point.lineage.spans.iter_mut().filter(|it| it.epoch == last.epoch);
+            same.for_each(|it| it.from = it.from.max(shared).min(it.range().end));
+            self.uncopied = self.uncopied.saturating_sub(1).max(1);
+        }
+        if self.uncopied > 0 || self.is_pinned() {
+            return false;
+        }
+        let Lineage { segments, parent, .. } = &self.point.lineage;
+        let is_empty = segments.is_empty();
+        if parent.is_some() && !self.ends_awake && segments.iter().all(|it| it.turns.is_empty()) {
+            // It would keep another program's past for nothing.
+            self.drop_start();
+        }
+        is_empty
+    }
+
     fn give_up(&mut self) {
         let (stored_until, point) = (self.point.stored_until(), &mut self.point);
         if std::mem::take(&mut self.uncopied) == 0 {

@@ -33,7 +33,7 @@ impl Archive {
         let hand_over = HandOver { until_ms: now_ms.saturating_add(KEPT_FOR_MS), old_code };
         // Only hundreds of rollbacks get this far. Each leaves code that is being taken back.
         let has_room = self.hand_overs_in_record() <= RECORD_BYTES_MAX;
-        self.points.last_mut().expect("there is one").hand_over = has_room.then_some(hand_over);
+        self.points.change_last(|it| it.hand_over = has_room.then_some(hand_over));
     }
 
     /// Whether an upgrade may add a way back.
@@ -65,6 +65,9 @@ impl Archive {
 
     /// Leaves those that are too old by then to `[history]`.
     pub(super) fn forget_hand_overs(&mut self, now_ms: u64) {
-        self.points.iter_mut().for_each(|it| _ = it.hand_over.take_if(|it| it.until_ms <= now_ms));
+        self.points.change_each(
+            |it| it.hand_over.as_ref().is_some_and(|it| it.until_ms <= now_ms),
+            |it| it.hand_over = None,
+        );
     }
 }

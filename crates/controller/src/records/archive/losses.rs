@@ -15,9 +15,10 @@ const PROBLEM_FOR_MS: u64 = 24 * 3_600_000;
 impl Archive {
     /// The point that has this segment takes no more, so that later turns do not depend on it.
     pub fn handle_lost_segment(&mut self, own: ProgramId, segment: &Object, now_ms: u64) {
-        for KeptPoint { point, is_broken, .. } in &mut self.points {
-            *is_broken |= point.lineage.segments.iter().any(|it| it.object(own) == *segment);
-        }
+        self.points.change_each(
+            |it| it.point.lineage.segments.iter().any(|it| it.object(own) == *segment),
+            |it| it.is_broken = true,
+        );
         self.lost.entry(segment.key()).or_insert(now_ms);
     }
 
@@ -27,14 +28,15 @@ impl Archive {
 
     /// Stops naming the checkpoints that have this layer `of` some program. Only a shortcut's is no loss.
     pub fn handle_lost_layer(&mut self, own: ProgramId, of: ProgramId, layer: Layer, now_ms: u64) {
-        for kept in &mut self.points {
+        let forget = |kept: &mut KeptPoint| {
             kept.shortcuts.retain(|it| own != of || !it.0.layers.contains(&layer));
             let (whose, checkpoint) = kept.first_checkpoint(own);
             if whose == of && checkpoint.layers.contains(&layer) {
                 kept.drop_start();
                 self.lost.entry(layer.key(of)).or_insert(now_ms);
             }
-        }
+        };
+        self.points.change_each(|_| true, forget);
     }
 
     pub fn has_lost(&self, object: &Object) -> bool {
@@ -50,7 +52,7 @@ impl Archive {
     pub fn forget_losses(&mut self, named: impl Iterator<Item = Object>, now_ms: u64) {
         if !self.lost.is_empty() {
             let (named, has_points) =
-                (BTreeSet::from_iter(named.map(|it| it.key())), !self.points.is_empty());
+                (BTreeSet::from_iter(named.map(|it| it.key())), self.has_points());
             self.lost.retain(|key, at_ms| match Segment::serial_in(key) {
                 Some(_) => named.contains(key),
                 None => has_points && now_ms < at_ms.saturating_add(PROBLEM_FOR_MS),

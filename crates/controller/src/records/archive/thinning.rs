@@ -15,19 +15,21 @@ impl Archive {
     /// Always joins the two neighbours that are quickest to replay, which keeps the slowest reading short.
     pub(super) fn thin(&mut self, retention: Retention) {
         while self.points.len() > POINTS_MAX {
-            let pairs = self.points[..self.points.len() - UNTHINNED_POINTS].windows(2).enumerate();
+            let old = Vec::from_iter(self.points.iter().take(self.points.len() - UNTHINNED_POINTS));
+            let pairs = old.windows(2).enumerate();
             let cheapest = pairs
-                .filter(|(_, it)| !it[1].is_pinned() && it[0].may_absorb(&it[1], retention))
+                .filter(|(_, it)| !it[1].is_pinned() && it[0].may_absorb(it[1], retention))
                 .min_by_key(|(_, it)| it[0].ran_ms.saturating_add(it[1].ran_ms));
             let Some((index, _)) = cheapest else { return };
             let later = self.points.remove(index + 1);
-            self.points[index].absorb(later);
+            self.points.change(index, |it| it.absorb(later));
         }
     }
 
     /// The smallest two neighbours in a point that has too many.
     pub(super) fn segments_to_join(&self) -> Option<(&Point, &[Segment])> {
-        let closed = self.points.split_last()?.1.iter().filter(|it| !it.is_broken);
+        let closed =
+            self.points.iter().take(self.points.len().checked_sub(1)?).filter(|it| !it.is_broken);
         let mut crowded = closed.filter(|it| it.point.lineage.segments.len() > CLOSED_SEGMENTS_MAX);
         crowded.find_map(|KeptPoint { point, .. }| {
             let bytes = |pair: &&[Segment]| pair[0].bytes + pair[1].bytes;
