@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Checkpoint, History, Layer, ProgramId, Tag};
+use crate::{Checkpoint, Epoch, History, Layer, ProgramId, Tag};
 
 impl Layer {
     /// Whether this may take the place of a checkpoint that ends in `top`.
@@ -27,6 +27,12 @@ impl Layer {
     fn last_of_its_count(&self) -> Self {
         Self { tag: Tag(self.tag.0 | ((1 << 48) - 1)), bytes: u64::MAX, ..*self }
     }
+
+    fn has_key_or_rewrite(&self, key: &str, program: ProgramId) -> bool {
+        let is_after = |layer: Self| key > layer.key(program).as_str();
+        self.key(program) == key
+            || is_after(self.last_of_its_count()) && !is_after(Self { tag: Tag(u64::MAX), ..*self })
+    }
 }
 
 /// Whether the object at `key` is a layer that the program can never need, given that it needs `named`.
@@ -40,11 +46,17 @@ pub fn is_superseded(key: &str, program: ProgramId, named: &BTreeSet<Layer>) -> 
 
 /// Whether the object at `key` is one of the `named` layers, or may be a rewrite of one.
 pub fn is_or_may_replace(key: &str, program: ProgramId, named: &BTreeSet<Layer>) -> bool {
-    let is_after = |layer: Layer| key > layer.key(program).as_str();
-    named.iter().any(|it| {
-        it.key(program) == key
-            || is_after(it.last_of_its_count()) && !is_after(Layer { tag: Tag(u64::MAX), ..*it })
-    })
+    // A long history names hundreds, and each of its keys is asked about.
+    let Some(first) = first_of_capture(key) else { return false };
+    let mut of_capture = named.range(first..).take_while(|it| !it.is_newer_than(&first));
+    of_capture.any(|it| it.has_key_or_rewrite(key, program))
+}
+
+/// The least layer that the capture in `key` could have.
+fn first_of_capture(key: &str) -> Option<Layer> {
+    let mut numbers = key.split_once("/layer-")?.1.split('-').map(str::parse);
+    let (epoch, serial) = (numbers.next()?.ok()?, numbers.next()?.ok()?);
+    Some(Layer { epoch: Epoch(epoch), serial, tag: Tag(0), bytes: 0 })
 }
 
 impl Checkpoint {
@@ -116,7 +128,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Boot, Epoch, Position};
+    use crate::{Boot, Position};
 
     const ID: ProgramId = ProgramId(1);
 
@@ -141,7 +153,26 @@ mod tests {
         }
     }
 
+    fn any_layer() -> impl Strategy<Value = Layer> {
+        let number = || prop::sample::select(vec![0, 1, 2, 1 << 40]);
+        (number(), number(), 0..3u64, 0..2u64).prop_map(|(epoch, serial, count, random)| Layer {
+            epoch: Epoch(epoch),
+            ..layer(serial, Tag(count << 48 | random))
+        })
+    }
+
     proptest! {
+        #[test]
+        fn only_the_layers_of_its_own_capture_can_spare_a_key(
+            named in prop::collection::btree_set(any_layer(), 0..30),
+            stored in any_layer(),
+            suffix in "(|#1|-)",
+        ) {
+            let key = stored.key(ID) + &suffix;
+            let is_spared = named.iter().any(|it| it.has_key_or_rewrite(&key, ID));
+            prop_assert_eq!(is_or_may_replace(&key, ID, &named), is_spared);
+        }
+
         /// The owner stores and compacts, and hears late or never of the repairs that others make.
         #[test]
         fn no_deletion_however_late_takes_a_layer_that_is_named(steps: Vec<(u8, u8)>, is_old: bool) {
