@@ -9,7 +9,7 @@ impl Archive {
 
     /// As how many programs without a history its own counts, to a task that goes through all a few at a time.
     pub fn weight(&self) -> usize {
-        1 + self.pages().outline().count / 2
+        1 + self.points.len() / 2
     }
 
     /// What its program's own value has of it.
