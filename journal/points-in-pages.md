@@ -23,3 +23,7 @@ Those are few, since the commit that precedes a verdict takes routine changes al
 A follower, and the leader for a long sleeper, keep only the compressed bytes. A new leader's sweeps count a program as more by its points, so that no tick grows.
 
 Records of level 4, and backups, have one list. The leader's sweep moves it to pages. A backup is written as one list still.
+
+## Znodes
+
+Each object on store nodes takes two, and 840 to 975 bytes of a metadata node's heap, by [an earlier count](smaller-records.md). A full history names hundreds of objects.
