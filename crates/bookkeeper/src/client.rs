@@ -31,6 +31,8 @@ pub struct Client {
     pub(crate) check: Option<Check>,
     /// Whether its reads are those of [`Self::peek`].
     pub(crate) peeks: bool,
+    /// Whether they are those of [`Self::read_urgently`].
+    pub(crate) is_urgent: bool,
     bookie_list: Arc<Mutex<Option<BookieList>>>,
 }
 
@@ -43,8 +45,19 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        let (hedging, sources, scrubs, check, peeks, bookie_list) = Default::default();
-        Self { catalog, copies: None, bookies, hedging, sources, scrubs, check, peeks, bookie_list }
+        let (hedging, sources, scrubs, check, peeks, is_urgent, bookie_list) = Default::default();
+        Self {
+            catalog,
+            copies: None,
+            bookies,
+            hedging,
+            sources,
+            scrubs,
+            check,
+            peeks,
+            is_urgent,
+            bookie_list,
+        }
     }
 
     /// Fixes how many copies the ledgers get that this client creates.

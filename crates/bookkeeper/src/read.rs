@@ -89,10 +89,6 @@ impl Hedging {
     }
 }
 
-fn priority(wanted: &Range<u64>) -> Priority {
-    if wanted.end - wanted.start <= MAX_EXPRESS_ENTRIES { Priority::High } else { Priority::Bulk }
-}
-
 impl Client {
     /// The payloads of `entries`, up to the first that is not found. The ledger is not fenced, and
     /// if it is open, or was a moment ago, this may return entries that are not confirmed.
@@ -112,6 +108,24 @@ impl Client {
         let mut peeking = self.clone();
         peeking.peeks = true;
         peeking.read(id, entries).await
+    }
+
+    /// Like [`read`](Self::read), but ahead of bulk reads at the bookies. Seals share that lane, so ask for little.
+    pub async fn read_urgently(
+        &self,
+        id: LedgerId,
+        entries: Range<u64>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let mut urgent = self.clone();
+        urgent.is_urgent = true;
+        urgent.read(id, entries).await
+    }
+
+    fn priority(&self, wanted: &Range<u64>) -> Priority {
+        match self.is_urgent || wanted.end - wanted.start <= MAX_EXPRESS_ENTRIES {
+            true => Priority::High,
+            false => Priority::Bulk,
+        }
     }
 
     async fn read_from(
@@ -144,8 +158,11 @@ impl Client {
         Source { ledger, turns }: &Source,
         mut wanted: Range<u64>,
     ) -> Result<Vec<Entry>, Error> {
-        let _turn =
-            if priority(&wanted) == Priority::Bulk { turns.acquire().await.ok() } else { None };
+        let _turn = if self.priority(&wanted) == Priority::Bulk {
+            turns.acquire().await.ok()
+        } else {
+            None
+        };
         let mut found = Vec::new();
         while !wanted.is_empty() {
             let batch = self.read_batch(id, ledger, wanted.clone()).await?;
@@ -187,7 +204,7 @@ impl Client {
         ledger: &Ledger,
         wanted: Range<u64>,
     ) -> Result<Vec<Entry>, Error> {
-        let priority = priority(&wanted);
+        let priority = self.priority(&wanted);
         let first = wanted.start;
         let end = wanted.end.min(ledger.members_at(first).1);
         let (order, delay) = {

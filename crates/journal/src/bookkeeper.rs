@@ -49,6 +49,14 @@ fn number(id: LedgerId) -> bookkeeper::LedgerId {
     bookkeeper::LedgerId::new(xxh3_64(id.to_string().as_bytes()))
 }
 
+/// A ledger that does not exist has no entries.
+fn found(read: Result<Vec<Bytes>, bookkeeper::Error>) -> Result<Vec<Bytes>, Error> {
+    match read {
+        Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),
+        outcome => Ok(outcome?),
+    }
+}
+
 #[async_trait]
 impl Ledgers for BookKeeper {
     async fn create(&self, id: LedgerId) -> Result<Box<dyn LedgerWriter>, Error> {
@@ -71,17 +79,15 @@ impl Ledgers for BookKeeper {
     }
 
     async fn read(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        match self.0.read(number(id), entries).await {
-            Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),
-            outcome => Ok(outcome?),
-        }
+        found(self.0.read(number(id), entries).await)
+    }
+
+    async fn read_urgently(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        found(self.0.read_urgently(number(id), entries).await)
     }
 
     async fn peek(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        match self.0.peek(number(id), entries).await {
-            Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),
-            outcome => Ok(outcome?),
-        }
+        found(self.0.peek(number(id), entries).await)
     }
 
     async fn read_checked(

@@ -99,12 +99,29 @@ impl Journal {
     /// The log may be live. The caller must know that the range is durable: beyond that, this may
     /// return entries that a seal leaves out.
     pub async fn read(&self, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Error> {
-        let range = &range;
+        self.read_by(log, &range, Choice::Quickest).await
+    }
+
+    /// The same for a few hundred entries that a user is waiting for. It overtakes other reads.
+    pub async fn read_urgently(
+        &self,
+        log: Boot,
+        range: Range<Position>,
+    ) -> Result<Vec<Bytes>, Error> {
+        self.read_by(log, &range, Choice::Urgent).await
+    }
+
+    async fn read_by(
+        &self,
+        log: Boot,
+        range: &Range<Position>,
+        choice: Choice,
+    ) -> Result<Vec<Bytes>, Error> {
         let read = |choice| async move {
             let entries = self.outage.watch(read::read(self, log, range.clone(), choice)).await?;
             ciphertext::decrypt(&self.keys, log, range.start, entries).await
         };
-        match read(Choice::Quickest).await {
+        match read(choice).await {
             Err(error @ Error::Corrupt(_)) => {
                 warn!(%error, "trying the journal's other copies");
                 read(Choice::Genuine).await

@@ -83,6 +83,11 @@ pub trait Ledgers: Send + Sync + 'static {
         self.read(id, entries).await
     }
 
+    /// Like [`read`](Self::read), but a store with queues serves it first.
+    async fn read_urgently(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        self.read(id, entries).await
+    }
+
     /// Like [`read`](Self::read), but a store that keeps several copies passes over those that fail `check`.
     async fn read_checked(
         &self,

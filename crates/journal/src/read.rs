@@ -16,6 +16,8 @@ const LEDGERS_IN_FLIGHT: usize = 4;
 #[derive(Clone, Copy)]
 pub enum Choice {
     Quickest,
+    /// The same, ahead of other readers.
+    Urgent,
     /// The quickest that can be decrypted, at the price of doing that twice.
     Genuine,
 }
@@ -90,6 +92,7 @@ impl Source<'_> {
         let (id, entries) = (LedgerId { log, index }, entries_of(start, positions));
         match choice {
             Choice::Quickest => ledgers.read(id, entries).await,
+            Choice::Urgent => ledgers.read_urgently(id, entries).await,
             Choice::Genuine => {
                 ledgers.read_checked(id, entries, ciphertext::check(keys.clone(), log, start)).await
             }

@@ -252,7 +252,7 @@ pub enum Order {
     /// Build a replica of another executor's incarnation, or bring it up to date. The history is a
     /// copy, [closed](History::close) at a position known to be durable. A later `Assign` goes on
     /// from the replica if its latest checkpoint is the same.
-    Prepare(Assignment),
+    Prepare(Assignment, Occasion),
     /// That executor may have failed, and this leader has yet to hear which of its programs are awake. Answer with
     /// `Forwarded`.
     Suspected(Boot),
@@ -338,6 +338,15 @@ impl Assignment {
     pub fn incarnation(&self) -> Incarnation {
         Incarnation { program: self.spec.id, epoch: self.epoch }
     }
+}
+
+/// Why a replica is built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occasion {
+    /// The program runs on meanwhile.
+    Move,
+    /// Its owner has stalled or may have failed, so its users are waiting.
+    Failure,
 }
 
 /// What every executor needs to know about the rest of the cluster.
@@ -675,7 +684,7 @@ pub struct Recovery {
     pub fetch_us: u64,
     /// Turning them into an instance.
     pub load_us: u64,
-    /// Waiting for the log's tail after that.
+    /// Waiting for the log's tail, from `Assign` on.
     pub read_us: u64,
     /// Replaying it.
     pub replay_us: u64,

@@ -11,7 +11,7 @@
 //! A move is not saved until it has happened. If the leader dies first, the program either runs on
 //! where it is, or its `Released` reaches the next leader, which finds it an owner.
 
-use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::control::{Incarnation, Occasion, Order};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::Cluster;
@@ -49,11 +49,13 @@ impl Cluster {
         let Some(program) = self.fleet.program(id) else { return };
         let mut past = self.durable_past(program);
         // The source of a move may be busy, or about to go, so it lends its chain only if no standby can.
-        let is_needed = program.replica.as_ref().is_some_and(Replica::is_move)
-            && !program.standbys().iter().any(|it| program.has_copy_on(it.host));
+        let is_move = program.replica.as_ref().is_some_and(Replica::is_move);
+        let is_needed =
+            is_move && !program.standbys().iter().any(|it| program.has_copy_on(it.host));
         let source = self.fleet.owner_of(program).filter(|_| is_needed);
         past.holders.extend(source.and_then(|it| it.vitals.address.clone()));
-        self.order(host, Order::Prepare(past));
+        let occasion = if is_move { Occasion::Move } else { Occasion::Failure };
+        self.order(host, Order::Prepare(past, occasion));
     }
 
     pub(super) fn handle_prepared(

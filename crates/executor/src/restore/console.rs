@@ -8,7 +8,7 @@ use driftwood_protocol::control::Assignment;
 use driftwood_protocol::{Lineage, Offset, Spec};
 use driftwood_worker::{Command, Event};
 
-use super::{RestoreError, Restorer};
+use super::{RestoreError, Restorer, Waiting};
 
 impl Restorer {
     /// Nothing if no lineage can be replayed here. It waits out an outage of the stores.
@@ -44,7 +44,7 @@ impl Restorer {
         lineage: &Lineage,
         use_drafts: bool,
     ) -> Result<Excerpt, RestoreError> {
-        let mut replica = self.build(spec, lineage, use_drafts, None).await?;
+        let mut replica = self.build(spec, lineage, use_drafts, None, &Waiting::default()).await?;
         if let Some(sleeper) = &replica.restored.sleeper {
             return Ok(sleeper.console(Offset(0)));
         }

@@ -8,9 +8,10 @@ use driftwood_protocol::{Checkpoint, Lineage, Position, Span, Spec};
 use driftwood_worker::Command;
 use futures::StreamExt;
 
-use super::{Failed, Replica, RestoreError, Restorer};
+use super::{Failed, Replica, RestoreError, Restorer, Waiting};
 use crate::holder::Point;
 use crate::log::batch::Chunk;
+use crate::log::demand::Demand;
 use crate::progress::{Wait, waiting_for};
 
 /// A lineage's chunks, in order.
@@ -49,10 +50,12 @@ impl Restorer {
             let mut spans = lineage.spans.iter().filter(|span| span.epoch == moment.epoch);
             spans.any(|span| resume.from < span.range().end)
         };
+        let waiting = Waiting::by_assignment(Demand::urgent());
         let build = async |use_drafts: bool| {
-            let begun = self.begin(spec, lineage, |it| use_drafts && is_before_fork(it)).await?;
+            let is_wanted = |it: &Point| use_drafts && is_before_fork(it);
+            let begun = self.begin(spec, lineage, is_wanted, &waiting.users).await?;
             let loaded = if begun.worker.is_some() { begun } else { self.load(begun).await? };
-            Box::pin(self.try_build(spec, lineage, false, Some(loaded))).await
+            Box::pin(self.try_build(spec, lineage, false, Some(loaded), &waiting)).await
         };
         match build(true).await {
             Err(Failed { error: RestoreError::Diverged { with_drafts: true, .. }, .. }) => {
@@ -63,8 +66,8 @@ impl Restorer {
     }
 
     pub(super) async fn tail(&self, spec: &Spec, lineage: &Lineage) -> Result<Tail, Failed> {
-        let (mut tail, mut stretches) =
-            (Tail::new(), pin!(self.read(spec, lineage, Default::default(), false)));
+        let (mut tail, demand) = (Tail::new(), Demand::default());
+        let mut stretches = pin!(self.read(spec, lineage, Default::default(), false, &demand));
         while let Some((span, stretch)) = waiting_for(Wait::Journal, stretches.next()).await {
             tail.extend(
                 stretch?.chunks.into_iter().map(|(position, chunk)| (span, position, chunk)),

@@ -22,7 +22,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Status, micros};
+use driftwood_protocol::control::{
+    Assignment, Incarnation, Occasion, Recovery, Report, Status, micros,
+};
 use driftwood_protocol::fork::Parent;
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Checkpoint, Epoch, Layer, Lineage, Position, ProgramId, Span, Spec};
@@ -42,6 +44,7 @@ use crate::holder::{Holders, Opened, Point};
 use crate::layers::{LayerError, Layers};
 use crate::log::Log;
 use crate::log::batch::Chunk;
+use crate::log::demand::Demand;
 use crate::log::tail::{ReadError, Stretch, Tails};
 use crate::mail::{News, Outbox};
 use crate::modules::Modules;
@@ -94,20 +97,40 @@ impl<E: Into<RestoreError>> From<E> for Failed {
     }
 }
 
+/// Who waits for a rebuild. By default, nobody does.
+#[derive(Clone, Default)]
+struct Waiting {
+    /// The program's users, so its reads go first.
+    users: Demand,
+    /// The incarnation that is to run it here.
+    assignment: Demand,
+}
+
+impl Waiting {
+    fn by_assignment(assignment: Demand) -> Self {
+        Self { users: assignment.clone(), assignment }
+    }
+}
+
 impl Restorer {
     /// Starts a round of building a replica, which takes over that of the round before.
     pub fn prepare(
         self: Arc<Self>,
         assignment: Assignment,
+        occasion: Occasion,
         earlier: Option<Preparation>,
     ) -> Preparation {
         let progress = earlier.as_ref().map(Preparation::progress).unwrap_or_default();
         let base = assignment.history.latest.checkpoint.clone();
         let claim = self.holders.expect_replica(assignment.spec.id, assignment.holders.clone());
-        Preparation::start(Some((base, claim)), progress.clone(), |hurry| async move {
+        Preparation::start(Some((base, claim)), progress.clone(), |claimed| async move {
+            let waiting = match occasion {
+                Occasion::Move => Waiting::by_assignment(claimed),
+                Occasion::Failure => Waiting { users: Demand::urgent(), assignment: claimed },
+            };
             tokio::select! {
                 biased;
-                replica = self.build_round(&assignment, earlier, hurry) => replica,
+                replica = self.build_round(&assignment, earlier, &waiting) => replica,
                 never = self.report_stalls(assignment.incarnation(), progress) => match never {},
             }
         })
@@ -117,17 +140,21 @@ impl Restorer {
         &self,
         assignment: &Assignment,
         earlier: Option<Preparation>,
-        hurry: CancellationToken,
+        waiting: &Waiting,
     ) -> Option<Replica> {
         let mut earlier = Preparation::finish(earlier).await;
         // Only a planned move has a second round, and its user is not waiting yet.
         if let Some(worker) = earlier.as_mut().and_then(|replica| replica.worker.as_mut()) {
             let prefetch =
                 async { while worker.prefetch(Depth::Heap) && worker.recv().await.is_ok() {} };
-            waiting_for(Wait::Worker, hurry.run_until_cancelled(prefetch)).await;
+            tokio::select! {
+                biased;
+                () = waiting.users.until_urgent() => {}
+                () = waiting_for(Wait::Worker, prefetch) => {}
+            }
         }
         let Assignment { spec, history, .. } = assignment;
-        let built = self.build(spec, &history.latest, true, earlier).await;
+        let built = self.build(spec, &history.latest, true, earlier, waiting).await;
         // What is missing may have been deleted since the controller gave this replica up.
         if let Err(RestoreError::Diverged { why, .. }) = &built {
             self.outbox.report_revocation(spec, assignment.epoch, why);
@@ -159,9 +186,12 @@ impl Restorer {
         let was_expected = preparation.is_some();
         let preparation = preparation.filter(|it| it.may_serve(&lineage.checkpoint));
         let finish = async {
+            let (mut stopwatch, waiting) =
+                (Stopwatch::start(), Waiting::by_assignment(Demand::urgent()));
             let earlier = Preparation::finish(preparation).await;
-            let ahead_us = earlier.as_ref().map_or(0, |it| it.restored.recovery.total_us());
-            self.build(spec, lineage, use_drafts, earlier).await.map(|it| (it, ahead_us))
+            let total_us = earlier.as_ref().map_or(0, |it| it.restored.recovery.total_us());
+            let ahead_us = total_us.saturating_sub(stopwatch.lap_us());
+            self.build(spec, lineage, use_drafts, earlier, &waiting).await.map(|it| (it, ahead_us))
         };
         let (mut replica, ahead_us) = tokio::select! {
             biased;
@@ -219,13 +249,14 @@ impl Restorer {
         lineage: &Lineage,
         use_drafts: bool,
         earlier: Option<Replica>,
+        waiting: &Waiting,
     ) -> Result<Replica, RestoreError> {
         let top = lineage.checkpoint.layers.last().map(Layer::moment);
         let is_far = top.is_some_and(|top| !self.holders.has(spec.id, top));
         let build = |earlier| async move {
             tokio::select! {
                 biased;
-                built = self.try_build(spec, lineage, use_drafts, earlier) => built,
+                built = self.try_build(spec, lineage, use_drafts, earlier, waiting) => built,
                 never = self.holders.prolong_hush(), if is_far => match never {},
             }
         };
@@ -274,17 +305,19 @@ impl Restorer {
         lineage: &Lineage,
         use_drafts: bool,
         earlier: Option<Replica>,
+        Waiting { users, assignment }: &Waiting,
     ) -> Result<Replica, Failed> {
         let mut replica = match earlier {
-            Some(earlier) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
+            Some(earlier) if use_drafts => self.skip_ahead(spec, lineage, earlier, users).await?,
             Some(earlier) => earlier,
-            None => self.begin(spec, lineage, |_| use_drafts).await?,
+            None => self.begin(spec, lineage, |_| use_drafts, users).await?,
         };
-        let mut tail = pin!(self.read(spec, lineage, replica.cursor, use_drafts));
+        let mut tail = pin!(self.read(spec, lineage, replica.cursor, use_drafts, users));
         let mut stopwatch = Stopwatch::start();
         while let Some((span, stretch)) = waiting_for(Wait::Journal, tail.next()).await {
             let Stretch { mut chunks, end, written_at } = stretch?;
-            replica.restored.recovery.read_us += stopwatch.lap_us();
+            let since_assigned_us = assignment.since().map_or(0, |it| micros(it.elapsed()));
+            replica.restored.recovery.read_us += stopwatch.lap_us().min(since_assigned_us);
             replica.restored.has_forwarded_chunks |= written_at.is_none();
             // A checkpoint can fall between two chunks of one entry.
             chunks.retain(|(_, chunk)| chunk.sequence >= replica.restored_chunks());
@@ -328,12 +361,13 @@ impl Restorer {
         spec: &Arc<Spec>,
         lineage: &Lineage,
         earlier: Replica,
+        demand: &Demand,
     ) -> Result<Replica, Failed> {
         let newest = self.holders.newest(spec.id, lineage, |_| true);
         if newest.is_none_or(|draft| earlier.time_to_reach(draft.resume.chunks) < FAR_BEHIND) {
             return Ok(earlier);
         }
-        let mut fresh = self.begin(spec, lineage, |_| true).await?;
+        let mut fresh = self.begin(spec, lineage, |_| true, demand).await?;
         // The newest draft may have turned out to be of no use.
         if fresh.restored.chunks <= earlier.restored.chunks {
             return Ok(earlier);
@@ -355,10 +389,11 @@ impl Restorer {
         spec: &Arc<Spec>,
         lineage: &Lineage,
         is_wanted: impl Fn(&Point) -> bool,
+        demand: &Demand,
     ) -> Result<Replica, Failed> {
         let mut draft = self.holders.newest(spec.id, lineage, &is_wanted);
         // Looking at the likely tail sets its reads going, to overlap with the restore.
-        let mut tail = pin!(self.read(spec, lineage, cursor_after(draft), true));
+        let mut tail = pin!(self.read(spec, lineage, cursor_after(draft), true, demand));
         _ = futures::poll!(tail.next());
 
         let open = |draft: Option<Point>| async move {
@@ -549,9 +584,11 @@ impl Restorer {
         lineage: &Lineage,
         cursor: (Epoch, Position),
         use_forwarded: bool,
+        demand: &Demand,
     ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
         let stored_until = lineage.segments.last().map_or(0, |it| it.chunks.end);
-        let logged = self.tails.read_spans(spec.id, unread_spans(lineage, cursor), use_forwarded);
+        let spans = unread_spans(lineage, cursor);
+        let logged = self.tails.read_spans(spec.id, spans, use_forwarded, demand.clone());
         self.read_segments(spec.id, lineage).chain(logged.map(move |(span, mut stretch)| {
             stretch.iter_mut().for_each(|it| it.chunks.retain(|it| it.1.sequence >= stored_until));
             (span, stretch)
@@ -561,8 +598,9 @@ impl Restorer {
     /// Whether the journal has every record of `lineage` that the program's next owner would replay.
     pub async fn can_read_records(&self, program: ProgramId, lineage: &Lineage) -> bool {
         let cursor = cursor_after(self.holders.heirs_draft(program, lineage));
-        let stretches = self.tails.read_spans(program, unread_spans(lineage, cursor), false);
-        let mut stretches = pin!(stretches);
+        let spans = unread_spans(lineage, cursor);
+        // It has a time limit, which a wait behind moves must not use up.
+        let mut stretches = pin!(self.tails.read_spans(program, spans, false, Demand::urgent()));
         loop {
             match tokio::time::timeout(UNREADABLE_AFTER, stretches.next()).await {
                 Ok(Some((_, Ok(_)))) => {}

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use driftwood_protocol::Checkpoint;
 use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::replica::Replica;
+use crate::log::demand::Demand;
 use crate::progress::Progress;
 
 /// One round of it.
 pub struct Preparation {
     round: AbortOnDropHandle<Option<Replica>>,
-    hurry: CancellationToken,
+    claimed: Demand,
     /// Shared with the rounds before, which it may wait for, and with the restore that takes it over.
     progress: Progress,
     /// Unless it is new code: what the replica is built from, and [its claim](crate::holder::Holders::expect_replica).
@@ -36,18 +36,18 @@ impl std::fmt::Debug for Bequest {
 }
 
 impl Preparation {
-    /// Starts `round`, which is given a token that is cancelled once somebody is waiting for it.
+    /// Starts `round`, which is given a demand that is raised once its replica is claimed.
     pub(super) fn start<F>(
         base: Option<(Checkpoint, Arc<()>)>,
         progress: Progress,
-        round: impl FnOnce(CancellationToken) -> F,
+        round: impl FnOnce(Demand) -> F,
     ) -> Self
     where
         F: Future<Output = Option<Replica>> + Send + 'static,
     {
-        let hurry = CancellationToken::new();
-        let round = tokio::spawn(progress.track(round(hurry.clone())));
-        Self { round: AbortOnDropHandle::new(round), hurry, progress, base }
+        let claimed = Demand::default();
+        let round = tokio::spawn(progress.track(round(claimed.clone())));
+        Self { round: AbortOnDropHandle::new(round), claimed, progress, base }
     }
 
     /// Whether a restore from `checkpoint` could go on from its replica. If not, it is not worth waiting for.
@@ -70,8 +70,8 @@ impl Preparation {
 
     /// The replica, as soon as may be, if there is one and it went well.
     pub(super) async fn finish(preparation: Option<Self>) -> Option<Replica> {
-        let Self { round, hurry, .. } = preparation?;
-        hurry.cancel();
+        let Self { round, claimed, .. } = preparation?;
+        claimed.raise();
         round.await.ok()?
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftwood_encryption::Keys;
 use driftwood_protocol::audit::Check;
 use driftwood_protocol::control::{
-    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Status, millis,
+    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Occasion, Order, Report, Status, millis,
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
@@ -200,7 +200,7 @@ impl Supervisor {
             Order::Discard(program) => self.holders.discard(program),
             Order::Check(check) => self.check(check),
             Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),
-            Order::Prepare(assignment) => self.prepare(assignment),
+            Order::Prepare(assignment, occasion) => self.prepare(assignment, occasion),
             Order::Suspected(owner) => self.report_forwarded(owner),
             Order::Abandon(program) => {
                 self.preparations.remove(&program);
@@ -428,11 +428,12 @@ impl Supervisor {
         }
     }
 
-    fn prepare(&mut self, assignment: Assignment) {
+    fn prepare(&mut self, assignment: Assignment, occasion: Occasion) {
         let program = assignment.spec.id;
         self.holders.hush();
         let earlier = self.preparations.remove(&program);
-        self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
+        self.preparations
+            .insert(program, self.ports.restorer.clone().prepare(assignment, occasion, earlier));
     }
 
     fn report_forwarded(&self, owner: Boot) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{Assignment, Order, Recovery, Report, Status};
+use driftwood_protocol::control::{Assignment, Occasion, Order, Recovery, Report, Status};
 use driftwood_protocol::timeouts::VITALS_EVERY;
 use driftwood_protocol::{Position, Span};
 use tokio::time::sleep;
@@ -25,7 +25,7 @@ async fn move_after(questions: usize) -> Recovery {
     };
     // The next vitals cover what the user has been told.
     rig.during(sleep(VITALS_EVERY * 3 / 2)).await;
-    rig.order(Order::Prepare(durable_past(&rig)));
+    rig.order(Order::Prepare(durable_past(&rig), Occasion::Move));
     rig.leave_alone();
     rig.until(|it| matches!(it, Report::Prepared(_, Ok(())))).await;
 
@@ -72,7 +72,7 @@ async fn an_assignment_does_not_wait_for_a_round_that_began_from_another_checkpo
     rig.objects.config_mut(|it| it.wait_get_per_call = 1_000 * MINUTE);
     let mut older = rig.program.clone();
     older.history.latest.checkpoint.layers.iter_mut().for_each(|it| it.serial += 100);
-    rig.order(Order::Prepare(older));
+    rig.order(Order::Prepare(older, Occasion::Move));
     rig.until(|report| matches!(report, Report::ReplicaStalled(_))).await;
     user.say(b'z').await;
     rig.assign();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
 use driftwood_protocol::Layer;
-use driftwood_protocol::control::{Order, Report, Secret, Status};
+use driftwood_protocol::control::{Occasion, Order, Report, Secret, Status};
 use driftwood_protocol::timeouts::{STALL_MAX, STALLED_AFTER};
 use driftwood_runtime::{Engine, Files, prepare};
 use driftwood_worker::{Launcher, Processes};
@@ -30,7 +30,7 @@ async fn a_wake_or_a_restore_that_stalls_says_what_it_waits_for_and_can_be_taken
     rig.release().await;
 
     // As in a failover, this restore begins before the program is assigned.
-    rig.order(Order::Prepare(rig.program.clone()));
+    rig.order(Order::Prepare(rig.program.clone(), Occasion::Move));
     rig.until(|report| matches!(report, Report::ReplicaStalled(_))).await;
     rig.assign();
     rig.until_status(|status| *status == stalled).await;

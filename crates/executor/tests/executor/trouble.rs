@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Report, Status};
+use driftwood_protocol::control::{
+    Assignment, Incarnation, Occasion, Order, Outcome, Report, Status,
+};
 use driftwood_protocol::{Epoch, History, Page, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -325,7 +327,7 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     }
     rig.release().await;
     // As in a failover, the replay begins before the program is assigned.
-    rig.order(Order::Prepare(rig.program.clone()));
+    rig.order(Order::Prepare(rig.program.clone(), Occasion::Move));
     rig.during(sleep(Duration::from_secs(10))).await;
     rig.assign();
     rig.until_status(|it| matches!(it, Status::SlowReplay(at) if at.contains("epoch 1"))).await;
@@ -404,7 +406,7 @@ async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_store
     };
 
     rot_on_disk().await;
-    rig.order(Order::Prepare(rig.program.clone()));
+    rig.order(Order::Prepare(rig.program.clone(), Occasion::Move));
     let prepared = rig.until(|report| matches!(report, Report::Prepared(..))).await;
     assert_eq!(prepared, Report::Prepared(rig.program.incarnation(), Ok(())));
     assert!(!cache.contains(&key), "the damage went unnoticed");

@@ -29,7 +29,7 @@ fn the_source_is_released_only_after_a_quick_round() {
     world.handle_deferred_orders("e1");
 
     world.wait(request).unwrap();
-    assert_eq!(count(&world.node("e1").received, |it| matches!(it, Order::Prepare(_))), 3);
+    assert_eq!(count(&world.node("e1").received, |it| matches!(it, Order::Prepare(..))), 3);
     assert_eq!(
         (world.owner("p0"), world.inspect("p0").past[0].ending),
         ("e1".into(), Ending::Migrated)
@@ -355,7 +355,7 @@ fn the_source_of_a_move_lends_its_chain_if_no_standby_can() {
         let to = world.inspect("p0").standbys.remove(0);
         world.command(migrate("p0", &to)).unwrap();
         world.nodes[&to].received.iter().find_map(|order| match order {
-            Order::Prepare(it) => Some(it.holders.contains(&"e0".to_owned())),
+            Order::Prepare(it, _) => Some(it.holders.contains(&"e0".to_owned())),
             _ => None,
         })
     };
@@ -373,7 +373,7 @@ fn a_drain_moves_several_at_once_and_gets_past_a_destination_that_fails() {
     world.node("e1").fails_replicas = true;
     let request = world.ask(drain("e0"));
     world.pass(secs(1));
-    assert_eq!(count(&world.node("e1").unread, |it| matches!(it, Order::Prepare(_))), 4);
+    assert_eq!(count(&world.node("e1").unread, |it| matches!(it, Order::Prepare(..))), 4);
     assert_eq!(world.node_state("e0"), NodeState::Draining);
     world.node("e1").defers_orders = false;
     world.wait(request).unwrap();

@@ -51,7 +51,7 @@ fn a_restore_that_would_stall_anywhere_is_never_begun_again_and_its_rivals_ever_
             }
         }
         let orders = world.nodes.values().flat_map(|node| &node.received);
-        let races = orders.filter(|order| matches!(order, Order::Prepare(_))).count();
+        let races = orders.filter(|order| matches!(order, Order::Prepare(..))).count();
         assert!((4..30).contains(&races), "{races} races");
 
         say(&mut world, Status::Running(Default::default()));
@@ -95,7 +95,7 @@ fn a_rival_comes_to_get_as_long_as_its_restore_takes_even_if_one_step_looks_like
         let (incarnation, owner) = (world.incarnation("p0"), stall(&mut world));
         let races = |world: &World| {
             let orders = world.nodes.values().flat_map(|node| &node.received);
-            orders.filter(|order| matches!(order, Order::Prepare(_))).count()
+            orders.filter(|order| matches!(order, Order::Prepare(..))).count()
         };
         let (mut begun, mut seconds_of_work) = (0, 0);
         for _ in 0..1_000 {

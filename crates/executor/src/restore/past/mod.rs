@@ -24,6 +24,7 @@ use super::Restorer;
 use crate::history::block::{Block, Packer};
 use crate::history::segment::Contents;
 use crate::log::batch::Chunk;
+use crate::log::demand::Demand;
 use crate::log::tail::{ReadError, Stretch, Tails};
 use crate::retry::retry;
 use crate::scheduler::Work;
@@ -187,7 +188,7 @@ impl Restorer {
         let spans = Vec::from_iter(spans.map(|it| (*it, it.range())));
         let (mut found, mut packer, mut bytes) =
             (Found::default(), Packer::starting_at(wanted.start), 0);
-        let mut stretches = pin!(tails.read_spans(program, spans, false));
+        let mut stretches = pin!(tails.read_spans(program, spans, false, Demand::default()));
         while packer.chunks().end < wanted.end
             && !found.is_partial
             && let Some((_, stretch)) = stretches.next().await
