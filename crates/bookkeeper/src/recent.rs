@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -48,9 +48,23 @@ impl<K: Copy + Ord, V> Recent<K, V> {
         if is_own || outcome.as_ref().is_ok_and(is_complete) {
             return outcome;
         }
-        let fresh = Arc::new(ask().await?);
-        self.0.lock().insert(key, (Instant::now(), Arc::new(fresh.clone().into())));
-        work(fresh).await
+        work(self.put(key, ask().await?)).await
+    }
+
+    /// A recent answer for `key`. A failure is not remembered.
+    pub async fn get<E>(
+        &self,
+        key: K,
+        ask: impl Future<Output = Result<V, E>>,
+    ) -> Result<Arc<V>, E> {
+        self.answer(key).get_or_try_init(|| async { ask.await.map(Arc::new) }).await.cloned()
+    }
+
+    /// Replaces the answer for `key`.
+    pub fn put(&self, key: K, fresh: V) -> Arc<V> {
+        let fresh = Arc::new(fresh);
+        self.current().insert(key, (Instant::now(), Arc::new(fresh.clone().into())));
+        fresh
     }
 
     /// Drops the answer for `key`, which is known to have changed.
@@ -59,9 +73,13 @@ impl<K: Copy + Ord, V> Recent<K, V> {
     }
 
     fn answer(&self, key: K) -> Answer<V> {
+        self.current().entry(key).or_insert_with(|| (Instant::now(), Answer::default())).1.clone()
+    }
+
+    fn current(&self) -> MutexGuard<'_, BTreeMap<K, (Instant, Answer<V>)>> {
         let mut answers = self.0.lock();
         answers.retain(|_, (since, _)| since.elapsed() < LIFETIME);
-        answers.entry(key).or_insert_with(|| (Instant::now(), Answer::default())).1.clone()
+        answers
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Journal {
     pub(crate) chains: Chains,
     /// Only for reads, which can tell when a chain is out of date.
     pub(crate) recent_chains: Arc<Recent<Boot, Chain>>,
+    /// Where ledgers start, which never changes.
+    pub(crate) recent_starts: Arc<Recent<LedgerId, Position>>,
     pub(crate) outage: Arc<Outage>,
     pub(crate) keys: Keys,
     pub(crate) rolling: Rolling,
@@ -45,6 +47,7 @@ impl Journal {
             chains: Chains { metadata },
             keys,
             recent_chains: Arc::default(),
+            recent_starts: Arc::default(),
             outage: Arc::default(),
             rolling: Rolling::default(),
         }
@@ -109,6 +112,19 @@ impl Journal {
         range: Range<Position>,
     ) -> Result<Vec<Bytes>, Error> {
         self.read_by(log, &range, Choice::Urgent).await
+    }
+
+    /// Some of what a live log's nodes have of `range`, from its start, **whether or not that is durable.**
+    ///
+    /// A position never holds two different entries. So one of these is the log's own if a seal turns out to end
+    /// beyond it, and until then it proves nothing.
+    pub async fn read_unconfirmed(
+        &self,
+        log: Boot,
+        range: Range<Position>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let entries = read::read_unconfirmed(self, log, range.clone()).await?;
+        ciphertext::decrypt(&self.keys, log, range.start, entries).await
     }
 
     async fn read_by(

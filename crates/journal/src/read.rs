@@ -32,17 +32,54 @@ pub async fn read(
         return Ok(Vec::new());
     }
     // A position holds the same bytes in every ledger, so an old chain can only fail to find it.
-    let range = &range;
-    let read = |chain: Arc<Chain>| async move {
-        match read_chain(journal, log, &chain, range.clone(), choice).await {
-            Err(Error::Unavailable(_)) if chain.is_unsettled() => {
-                let settled = journal.settled(log, Chain::clone(&chain)).await;
-                read_chain(journal, log, &settled, range.clone(), choice).await
-            }
-            outcome => outcome,
-        }
+    let recent = recent_chain(journal, log).await?;
+    let failure = match read_chain(journal, log, &recent, range.clone(), choice).await {
+        Ok(entries) => return Ok(entries),
+        Err(failure) => failure,
     };
-    journal.recent_chains.with(log, || journal.chains.get(log), read, |_| true).await
+    let latest = journal.recent_chains.put(log, journal.chains.get(log).await?);
+    let outcome = match latest == recent {
+        true => Err(failure),
+        false => read_chain(journal, log, &latest, range.clone(), choice).await,
+    };
+    match outcome {
+        Err(Error::Unavailable(_)) if latest.is_unsettled() => {
+            let settled = journal.settled(log, Chain::clone(&latest)).await;
+            read_chain(journal, log, &settled, range.clone(), choice).await
+        }
+        outcome => outcome,
+    }
+}
+
+/// What the ledger that is being written has of `range`.
+pub async fn read_unconfirmed(
+    journal: &Journal,
+    log: Boot,
+    range: Range<Position>,
+) -> Result<Vec<Bytes>, Error> {
+    let chain = recent_chain(journal, log).await?;
+    let Some(&index) = chain.open().first() else { return Ok(Vec::new()) };
+    let id = LedgerId { log, index };
+    match start_of(journal, id).await?.filter(|start| *start <= range.start) {
+        Some(start) => journal.ledgers.peek(id, entries_of(start, range)).await,
+        None => Ok(Vec::new()),
+    }
+}
+
+/// It costs no write, where the latest chain would cost each of a rack's hundreds of heirs one.
+async fn recent_chain(journal: &Journal, log: Boot) -> Result<Arc<Chain>, Error> {
+    let peek = async { Ok(journal.chains.peek(log).await?.map(|it| it.0).unwrap_or_default()) };
+    journal.recent_chains.get(log, peek).await
+}
+
+/// Where a ledger starts, or `None` if it is not seen to have been used. That may change, and so is not remembered.
+async fn start_of(journal: &Journal, id: LedgerId) -> Result<Option<Position>, Error> {
+    let read = async { Ok(header::read(journal, id).await.map_err(Some)?.ok_or(None)?.start) };
+    match journal.recent_starts.get(id, read).await {
+        Ok(start) => Ok(Some(*start)),
+        Err(None) => Ok(None),
+        Err(Some(error)) => Err(error),
+    }
 }
 
 async fn read_chain(
@@ -132,7 +169,11 @@ impl Reader<'_> {
             return Ok(());
         }
         let id = LedgerId { log: self.source.log, index };
-        if let Some(header::Header { start, .. }) = header::read(self.source.journal, id).await?
+        // The copy of the header may be what made the first try fail.
+        if matches!(self.source.choice, Choice::Genuine) {
+            self.source.journal.recent_starts.forget(id);
+        }
+        if let Some(start) = start_of(self.source.journal, id).await?
             && start <= self.wanted.start
         {
             self.keep(self.source.read(index, start, self.wanted.clone()).await?);

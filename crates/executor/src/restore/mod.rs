@@ -122,6 +122,12 @@ impl Restorer {
     ) -> Preparation {
         let progress = earlier.as_ref().map(Preparation::progress).unwrap_or_default();
         let base = assignment.history.latest.checkpoint.clone();
+        if occasion == Occasion::Failure
+            && let Some(&Span { log, to: Some(durable), .. }) =
+                assignment.history.latest.spans.last()
+        {
+            self.tails.look_ahead(log, durable);
+        }
         let claim = self.holders.expect_replica(assignment.spec.id, assignment.holders.clone());
         Preparation::start(Some((base, claim)), progress.clone(), |claimed| async move {
             let waiting = match occasion {

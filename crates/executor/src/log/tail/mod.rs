@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::batch::{self, Chunk};
 use super::demand::Demand;
 use super::forwarding::Received;
+use super::lookahead::Lookahead;
 use super::read_budget::{Budget, Room, SEGMENTS_KEPT_MAX};
 use crate::scheduler::{Scheduler, Work};
 
@@ -100,6 +101,7 @@ pub struct Tails {
     work: Work,
     budget: Arc<Budget>,
     kept: Mutex<VecDeque<Kept>>,
+    lookahead: Lookahead,
     pub forwarded: Arc<Received>,
 }
 
@@ -113,6 +115,7 @@ impl Tails {
             work: Work::Restore,
             budget,
             kept: Mutex::default(),
+            lookahead: Lookahead::default(),
             forwarded: Arc::new(Received::new(capacity_bytes)),
         }
     }
@@ -218,10 +221,16 @@ impl Tails {
             .chain(self.read(incarnation, log, rest, demand.clone()))
     }
 
+    /// `log` is durable up to `from`, and may be about to be sealed a little later than that.
+    pub fn look_ahead(&self, log: Boot, from: Position) {
+        self.lookahead.begin(&self.journal, &self.budget, log, from);
+    }
+
     /// Forgets segments that have been kept long enough.
     pub fn expire(&self) {
         let mut kept = self.kept.lock();
         kept.retain(|kept| kept.since.elapsed() < KEPT_FOR);
+        self.lookahead.forget_older_than(KEPT_FOR);
     }
 
     /// The segment that holds the start of `range`, and the entries that it is made of.
@@ -264,7 +273,9 @@ impl Tails {
 
         // Its own, since a reader who joins must not hurry all the rest of this one's segments.
         let demand = if demand.is_urgent() { Demand::urgent() } else { Demand::default() };
-        let (range, read) = (range.start..end, OnceLock::new());
+        let range = range.start..end;
+        let read =
+            self.lookahead.get(log, &range).map_or_else(OnceLock::new, |it| Arc::new(it).into());
         let entries = Arc::new(Entries { log, range, read, demand, is_express });
         let (readers, segment) = self.split(entries.clone(), expected);
         if kept.len() == SEGMENTS_KEPT_MAX {

@@ -1,4 +1,3 @@
-
 use driftwood_encryption::Keys;
 use driftwood_protocol::Epoch;
 use futures::TryStreamExt;
@@ -152,4 +151,21 @@ async fn a_move_stops_waiting_for_other_moves_once_its_program_has_stopped() {
     assert!(is_stuck(&mut read).await);
     demand.raise();
     assert_eq!(read.await as u64, END);
+}
+
+#[tokio::test]
+async fn what_was_read_on_suspicion_spares_a_read_and_is_used_only_up_to_the_end_of_the_span() {
+    let journal = journal_with(1).await;
+    let (tails, from) = (tails(&journal, 16 << 30), END - 10);
+    tails.look_ahead(LOG, Position(from));
+    while tails.lookahead.get(LOG, &(Position(from)..Position(END))).is_none() {
+        tokio::task::yield_now().await;
+    }
+    journal.delete(LOG).await.unwrap();
+
+    let sealed = Position(from)..Position(from + 4);
+    let stretches = tails.read(incarnation(0), LOG, sealed.clone(), Demand::urgent());
+    let chunks = stretches.map_ok(|stretch| stretch.chunks).try_concat().await.unwrap();
+    assert!(chunks.iter().map(|(position, _)| position.0).eq(from..from + 4));
+    assert!(tails.kept.lock().iter().all(|it| it.entries.range == sealed));
 }
