@@ -13,6 +13,7 @@ use crate::bookies::Bookies;
 use crate::proto::acks_of;
 use crate::proto::ledger::Ledger;
 use crate::read::{Check, Hedging, Source};
+use crate::recover::Premises;
 use crate::scrub::Schedule;
 use crate::{Address, Bookie, Catalog, Copies, Error, LedgerId, Recent, Transport, Version};
 
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
+    pub(crate) premises: Arc<Recent<LedgerId, Premises>>,
     pub(crate) scrubs: Arc<Mutex<Schedule>>,
     pub(crate) check: Option<Check>,
     /// Whether its reads are those of [`Self::peek`].
@@ -45,13 +47,15 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        let (hedging, sources, scrubs, check, peeks, is_urgent, bookie_list) = Default::default();
+        let (hedging, sources, premises, scrubs, check, peeks, is_urgent, bookie_list) =
+            Default::default();
         Self {
             catalog,
             copies: None,
             bookies,
             hedging,
             sources,
+            premises,
             scrubs,
             check,
             peeks,

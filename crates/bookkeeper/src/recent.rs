@@ -67,6 +67,12 @@ impl<K: Copy + Ord, V> Recent<K, V> {
         fresh
     }
 
+    /// The answer for `key` if there is one already, which nobody else will then get.
+    pub fn take(&self, key: K) -> Option<V> {
+        let (_, answer) = self.current().remove(&key)?;
+        Arc::into_inner(Arc::into_inner(answer)?.into_inner()?)
+    }
+
     /// Drops the answer for `key`, which is known to have changed.
     pub fn forget(&self, key: K) {
         self.0.lock().remove(&key);

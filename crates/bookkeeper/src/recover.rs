@@ -10,7 +10,7 @@ use crate::proto::entry::Entry;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::recovery::{Outcome, ReadOutcome, Recovery};
 use crate::proto::wire::Priority;
-use crate::{Address, BootCount, Client, Error, LedgerId};
+use crate::{Address, BootCount, Client, Error, LedgerId, Version};
 
 /// Each attempt after the first means that a bookie restarted or the metadata changed meanwhile.
 const ATTEMPTS: usize = 4;
@@ -24,17 +24,42 @@ enum Answer {
     DiskError(Option<u64>),
 }
 
+/// What a recovery takes from the catalog. It may be of any age, since the write that closes the ledger checks it all.
+pub struct Premises {
+    ledger: Ledger,
+    version: Version,
+    reliable: Vec<bool>,
+    boots: Vec<(Address, BootCount)>,
+}
+
 impl Client {
+    /// Spares a [recovery](Self::recover) in the next seconds its lookups. It does not disturb the ledger's writer.
+    pub async fn prepare_recovery(&self, id: LedgerId) -> Result<(), Error> {
+        self.premises.put(id, self.look_up_premises(id).await?);
+        Ok(())
+    }
+
+    async fn look_up_premises(&self, id: LedgerId) -> Result<Premises, Error> {
+        let (ledger, version) = self.ledger(id).await?;
+        let (reliable, boots) = match ledger.closed_at() {
+            Some(_) => Default::default(),
+            None => self.reliable_members(&ledger).await?,
+        };
+        Ok(Premises { ledger, version, reliable, boots })
+    }
+
     /// Fences and closes a ledger unless it is closed, and returns how many entries it has.
     ///
     /// It waits for no more bookies than it must: most of them, or all if too many have restarted.
     pub async fn recover(&self, id: LedgerId) -> Result<u64, Error> {
         for _ in 0..ATTEMPTS {
-            let (mut ledger, version) = self.ledger(id).await?;
+            let Premises { mut ledger, version, reliable, boots } = match self.premises.take(id) {
+                Some(prepared) => prepared,
+                None => self.look_up_premises(id).await?,
+            };
             if let Some(entries) = ledger.closed_at() {
                 return Ok(entries);
             }
-            let (reliable, boots) = self.reliable_members(&ledger).await?;
             let changed = self.changed_disks(&ledger, &reliable).await?;
             let (entries, tail) = self.find_end(id, &ledger, reliable.clone(), &changed).await?;
             // A bookie's disk is registered before it answers, but perhaps only after we had looked.

@@ -63,6 +63,11 @@ impl Ledgers for BookKeeper {
         Ok(Box::new(self.0.create(number(id), &id.to_string()).await?))
     }
 
+    async fn prepare_fence(&self, id: LedgerId) {
+        // The fence will look it up itself, and say what is wrong.
+        _ = self.0.prepare_recovery(number(id)).await;
+    }
+
     async fn fence(&self, id: LedgerId) -> Result<u64, Error> {
         Ok(self.0.recover(number(id)).await?)
     }

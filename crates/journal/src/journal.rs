@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use driftwood_bookkeeper::{Client, Recent, transport};
 use driftwood_encryption::Keys;
-use driftwood_metadata::Metadata;
+use driftwood_metadata::{Metadata, Version};
 use driftwood_protocol::{Boot, KeyId, Position};
 use driftwood_tls::Credentials;
 use futures::future::join_all;
@@ -32,6 +32,8 @@ pub struct Journal {
     pub(crate) chains: Chains,
     /// Only for reads, which can tell when a chain is out of date.
     pub(crate) recent_chains: Arc<Recent<Boot, Chain>>,
+    /// For seals that may be about to begin.
+    pub(crate) suspects_chains: Arc<Recent<Boot, (Chain, Version)>>,
     /// Where ledgers start, which never changes.
     pub(crate) recent_starts: Arc<Recent<LedgerId, Position>>,
     pub(crate) outage: Arc<Outage>,
@@ -47,6 +49,7 @@ impl Journal {
             chains: Chains { metadata },
             keys,
             recent_chains: Arc::default(),
+            suspects_chains: Arc::default(),
             recent_starts: Arc::default(),
             outage: Arc::default(),
             rolling: Rolling::default(),
@@ -95,6 +98,11 @@ impl Journal {
     /// its writer may have been given another store.
     pub async fn seal(&self, log: Boot) -> Result<Range<Position>, Error> {
         seal::seal(self, log).await
+    }
+
+    /// Looks up what a seal of `log` in the next seconds would have to. It changes nothing, and the writer goes on.
+    pub async fn prepare_seal(&self, log: Boot) {
+        seal::prepare(self, log).await;
     }
 
     /// Returns all of `range`, or an error.

@@ -60,6 +60,9 @@ pub trait Ledgers: Send + Sync + 'static {
     /// Has ledgers that are in a local directory use that only while it holds a file of this name.
     fn require_marker(&self, _name: &str) {}
 
+    /// Makes a fence in the next seconds quicker, if it can. It does not disturb the writer.
+    async fn prepare_fence(&self, _id: LedgerId) {}
+
     /// Stops the ledger's writer for good, and returns how many entries the ledger has.
     async fn fence(&self, id: LedgerId) -> Result<u64, Error>;
 

@@ -11,13 +11,15 @@
 //! freeze shows that, and the new one is fenced too. Settling only copies the ledgers' ends into the
 //! chain, for repair and trimming, which do it themselves.
 //!
+//! The peek, and the lookups that a fence begins with, may be [made ahead](prepare). The writes check them.
+//!
 //! Each step is idempotent, so any number of sealers may race, and any may die half way.
 
 use std::ops::Range;
 
 use driftwood_protocol::{Boot, Position};
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::chain::{Chain, Segment};
 use crate::{Error, Journal, LedgerId, header};
@@ -34,6 +36,14 @@ pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error
     let (mut chain, fenced) = freeze_and_fence(journal, log, Entries::Kept).await?;
     chain.finish_fenced(&fenced);
     Ok(chain.sealed_range().expect("every open ledger was fenced"))
+}
+
+pub async fn prepare(journal: &Journal, log: Boot) {
+    let Ok(Some(peeked)) = journal.chains.peek(log).await else { return };
+    let open = peeked.0.open().to_vec();
+    journal.suspects_chains.put(log, peeked);
+    join_all(open.into_iter().map(|index| journal.ledgers.prepare_fence(LedgerId { log, index })))
+        .await;
 }
 
 /// Seals a log, and returns its chain once that says where each ledger ends.
@@ -64,7 +74,10 @@ async fn freeze_and_fence(
         let fence = |&index| fence(journal, LedgerId { log, index }, fate);
         try_join_all(open.iter().map(fence))
     };
-    let peeked = journal.chains.peek(log).await?;
+    let peeked = match journal.suspects_chains.take(log) {
+        None => journal.chains.peek(log).await?,
+        prepared => prepared,
+    };
     let expected = peeked.as_ref().map_or(Vec::new(), |(chain, _)| chain.open().to_vec());
     let (frozen, fenced) = futures::join!(journal.chains.freeze(log, peeked), fence_all(&expected));
     let chain = frozen?;

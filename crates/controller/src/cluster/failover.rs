@@ -172,6 +172,7 @@ impl Cluster {
         }
         let Some(executor) = self.fleet.executor(boot) else { return };
         tracing::warn!(executor = executor.name, "suspected; preparing its programs elsewhere");
+        self.outputs.push_back(Output::PrepareSeal(boot));
         for wish in recovery::on_suspicion(executor, &self.fleet) {
             _ = self.grant(&wish);
         }

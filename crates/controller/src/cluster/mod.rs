@@ -254,6 +254,8 @@ pub enum Output {
     Reply(RequestId, Result<Answer, Refusal>),
     /// Apply these and renew the lease at this level, at once. No other follows before `Committed`.
     Commit(Vec<Write>),
+    /// This log may have to be sealed soon.
+    PrepareSeal(Boot),
     /// Seal this log, however long it takes.
     Seal(Boot),
     /// Look for this log, for as long as the session lasts.

@@ -411,6 +411,13 @@ impl LeaderTerm {
                         .map_or_else(Done::Deposed, |()| Done::Committed(writer))
                 });
             }
+            Output::PrepareSeal(log) => {
+                let journal = self.stores.journal.clone();
+                self.background.spawn(async move {
+                    journal.prepare_seal(log).await;
+                    Done::Nothing
+                });
+            }
             Output::Seal(log) => self.seal(log, false),
             Output::FindLog(session, log) => {
                 let connection = self.sessions.get(&session).map(mpsc::UnboundedSender::downgrade);

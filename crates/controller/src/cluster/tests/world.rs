@@ -400,6 +400,7 @@ impl World {
             Output::HangUp(session) => _ = self.session_names.remove(&session),
             Output::Reply(request, reply) => _ = self.replies.insert(request, reply),
             Output::Commit(writes) => assert!(self.held_commit.replace(writes).is_none()),
+            Output::PrepareSeal(_) => {}
             Output::Seal(log) => self.held_seals.push(log),
             Output::FindLog(..) => {}
             Output::Probe(boot, _) => {
