@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join_all;
 
 use crate::{Error, LedgerId, ServedBoots};
 
@@ -101,6 +102,12 @@ pub trait Catalog: Send + Sync + 'static {
 
     /// A ledger's metadata.
     async fn get(&self, ledger: LedgerId) -> Result<Option<(Bytes, Version)>, Error>;
+
+    /// That of each of `ledgers`, in the same order. It is for a hundred or so.
+    async fn get_many(&self, ledgers: &[LedgerId]) -> Result<Vec<Option<Bytes>>, Error> {
+        let found = try_join_all(ledgers.iter().map(|&ledger| self.get(ledger))).await?;
+        Ok(found.into_iter().map(|it| Some(it?.0)).collect())
+    }
 
     /// Writes a ledger's metadata, provided that it is at version `replacing` (absent, for `None`)
     /// and that `boots` are all still current. Returns `None` if not.

@@ -4,6 +4,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -104,8 +105,7 @@ impl Client {
 
     pub(crate) async fn ledger(&self, id: LedgerId) -> Result<(Ledger, Version), Error> {
         let (stored, version) = self.catalog.get(id).await?.ok_or(Error::NoLedger(id))?;
-        let unusable = |reason| Error::Unusable { ledger: id, reason };
-        Ok((Ledger::decode(&stored).map_err(unusable)?, version))
+        Ok((decode(id, Some(&stored))?, version))
     }
 
     /// All bookies, as of a moment ago.
@@ -128,4 +128,10 @@ impl Client {
             Some(BookieList { bookies: bookies.clone(), fetched: Instant::now() });
         Ok(bookies)
     }
+}
+
+/// A ledger's metadata, from what the catalog has of it.
+pub fn decode(id: LedgerId, stored: Option<&Bytes>) -> Result<Ledger, Error> {
+    let stored = stored.ok_or(Error::NoLedger(id))?;
+    Ledger::decode(stored).map_err(|reason| Error::Unusable { ledger: id, reason })
 }

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{Stream, StreamExt, stream};
 use tracing::warn;
 
+use crate::client::decode;
 use crate::proto::ensemble::Survey;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::placement;
@@ -20,7 +21,9 @@ use crate::proto::recovery::ReadOutcome;
 use crate::proto::wire::Priority;
 use crate::{Address, Bookie, BookieState, BootCount, Client, Error, LedgerId};
 
-const LOOKUPS_IN_FLIGHT: usize = 32;
+/// A full fleet has over ten thousand ledgers. Seals use the same session, and wait behind these answers.
+const LEDGERS_PER_LOOKUP: usize = 128;
+const LOOKUPS_IN_FLIGHT: usize = 4;
 
 /// What a round of repair came to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -164,9 +167,15 @@ impl Client {
     }
 
     fn look_up(&self, ids: &[LedgerId]) -> impl Stream<Item = (LedgerId, Result<Ledger, Error>)> {
-        stream::iter(ids.to_vec())
-            .map(move |id| async move { (id, self.ledger(id).await.map(|(ledger, _)| ledger)) })
-            .buffered(LOOKUPS_IN_FLIGHT)
+        let look_up = move |ids: Vec<LedgerId>| async move {
+            let found = self.catalog.get_many(&ids).await;
+            stream::iter(ids.into_iter().enumerate().map(move |(place, id)| {
+                let stored = found.as_ref().map_err(Clone::clone).map(|found| &found[place]);
+                (id, stored.and_then(|stored| decode(id, stored.as_ref())))
+            }))
+        };
+        let batches = Vec::from_iter(ids.chunks(LEDGERS_PER_LOOKUP).map(<[_]>::to_vec));
+        stream::iter(batches).map(look_up).buffered(LOOKUPS_IN_FLIGHT).flatten()
     }
 }
 

@@ -240,6 +240,16 @@ impl Catalog for ZooKeeper {
         .await
     }
 
+    async fn get_many(&self, ledgers: &[LedgerId]) -> Result<Vec<Option<Bytes>>, Error> {
+        self.repeat(|zk| async move {
+            let synced = zk.sync(ROOT);
+            let nodes = read_data(&zk, ledgers.iter().map(|&ledger| self.ledger_path(ledger)));
+            let ((), nodes) = try_join!(synced, nodes)?;
+            Ok(nodes.into_iter().map(|node| Some(node?.0.into())).collect())
+        })
+        .await
+    }
+
     /// A repeated write that had been applied comes back as a conflict, and callers then re-read.
     async fn put(
         &self,

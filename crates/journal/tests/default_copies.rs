@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_bookkeeper::simulated::Simulated;
-use driftwood_bookkeeper::{Copies, Rack};
+use driftwood_bookkeeper::{Copies, LedgerId, Rack};
 use driftwood_encryption::Keys;
 use driftwood_journal::contract::{assert_holds, commit, positions};
 use driftwood_journal::{BookKeeper, Journal, LogWriter, Redundancy};
 use driftwood_protocol::Boot;
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const LOG: Boot = Boot(1);
 
@@ -207,4 +207,19 @@ async fn once_nothing_is_missed_after_a_restart_any_two_of_five_may_be_down() {
         rig.kill(down);
         assert!(rig.seals_at(10).await, "in seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_copies_of_a_full_fleets_ledgers_are_counted_in_the_time_that_status_has() {
+    let cluster = Simulated::new(3, 0);
+    let (client, ids) = (cluster.client(), Vec::from_iter((0..12_000).map(LedgerId::new)));
+    let mut writers = Vec::new();
+    for &id in ids.iter().step_by(100) {
+        // The simulated catalog loses some answers.
+        while client.create(id, "test").await.map(|it| writers.push(it)).is_err() {}
+    }
+    cluster.bookies()[0].kill();
+    cluster.bookies()[0].start();
+    let missing = timeout(Duration::from_secs(2), client.missing_copies(&ids)).await;
+    assert_eq!(missing, Ok(Ok([("bookie-0:3181".to_owned(), 120)].into())));
 }

@@ -36,6 +36,11 @@ impl Catalog for Simulated {
         Ok(self.round_trip(|| self.ledgers.lock().get(&ledger).cloned()).await)
     }
 
+    async fn get_many(&self, ledgers: &[LedgerId]) -> Result<Vec<Option<Bytes>>, Error> {
+        let get = |ledger| Some(self.ledgers.lock().get(ledger)?.0.clone());
+        Ok(self.round_trip(|| ledgers.iter().map(get).collect()).await)
+    }
+
     async fn put(
         &self,
         ledger: LedgerId,

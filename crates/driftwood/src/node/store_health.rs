@@ -155,12 +155,20 @@ impl StoreNodes {
             let bookies = timeout(TIMEOUT, catalog.bookies()).await.ok()?.ok()?;
             Some(join_all(bookies.into_iter().map(answers)).await)
         };
-        let (Some(bookies), Ok(Ok(missing))) =
-            tokio::join!(probe_bookies, timeout(TIMEOUT, self.journal.missing_copies()))
-        else {
+        // A count that takes too long is no sign of an outage, and must not hide the nodes that are down.
+        let count = timeout(TIMEOUT, self.journal.missing_copies());
+        let found = tokio::try_join!(probe_bookies.map(|it| it.ok_or(())), count.map(Ok));
+        let Ok((bookies, count @ (Ok(Ok(_)) | Err(_)))) = found else {
             let why = "the journal's copies cannot be counted until the metadata store answers";
             return Kind::JournalCopies.of([why.into()]);
         };
+        let uncounted = count.is_err().then(|| {
+            format!(
+                "the journal's copies were not counted within {TIMEOUT:?}: the metadata store is slow, or lists very \
+                 many ledgers; leave the journal nodes up"
+            )
+        });
+        let missing = count.ok().and_then(Result::ok).unwrap_or_default();
         for (answers, bookie) in &bookies {
             asked.push(Asked {
                 role: "journal",
@@ -179,7 +187,7 @@ impl StoreNodes {
         let too_few = (bookies.len() < copies).then(|| {
             format!("the journal needs {copies} nodes, and {} have ever started", bookies.len())
         });
-        Kind::JournalCopies.of(bookies.iter().filter_map(describe).chain(too_few))
+        Kind::JournalCopies.of(bookies.iter().filter_map(describe).chain(too_few).chain(uncounted))
     }
 
     async fn answers(&self, bookie: &Bookie) -> bool {
