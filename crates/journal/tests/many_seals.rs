@@ -1,11 +1,13 @@
 //! What the loss of a rack asks of the journal's servers, on simulated bookies in virtual time.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_bookkeeper::simulated::Simulated;
+use driftwood_bookkeeper::{Event, LedgerId};
 use driftwood_encryption::Keys;
-use driftwood_journal::contract::{assert_holds, commit, positions};
+use driftwood_journal::contract::{assert_holds, commit, entry, positions};
 use driftwood_journal::{BookKeeper, Journal, LogWriter};
 use driftwood_metadata::Memory;
 use driftwood_protocol::Boot;
@@ -81,4 +83,43 @@ async fn a_client_that_stays_connected_seals_with_no_dial_even_after_a_bookie_ha
     rack.cluster.bookies()[0].start();
     sleep(Duration::from_secs(60)).await;
     assert_eq!(rack.dials_of(join_all(logs().map(|log| seal(&follower, log)))).await, 0);
+}
+
+const LEDGER: LedgerId = LedgerId::new(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_was_prepared_looks_nothing_up() {
+    let cluster = Simulated::new(3, 0);
+    let client = cluster.client();
+    while client.create(LEDGER, "test").await.is_err() {}
+    client.prepare_recovery(LEDGER).await.unwrap();
+    let before = cluster.lookup_count();
+    _ = client.recover(LEDGER).await;
+    assert_eq!(cluster.lookup_count(), before);
+    assert_eq!(client.recover(LEDGER).await, Ok(0));
+}
+
+/// One bookie lags, and one that has the entry comes back empty, though it was sound when it was looked up.
+#[tokio::test(start_paused = true)]
+async fn a_bookie_that_restarts_after_a_recovery_was_prepared_cannot_shorten_the_ledger() {
+    for seed in 0..50 {
+        let cluster = Simulated::new(3, seed);
+        let (client, [lagging, wiped, whole]) = (cluster.client(), cluster.bookies()) else {
+            unreachable!()
+        };
+        let Ok(mut writer) = client.create(LEDGER, "test").await else { continue };
+        client.prepare_recovery(LEDGER).await.unwrap();
+        lagging.set_full(true);
+        writer.append(entry(0));
+        while poll_fn(|cx| writer.poll_event(cx)).await != Event::Confirmed(1) {}
+        sleep(Duration::from_millis(500)).await;
+        drop(writer);
+        wiped.restore();
+        wiped.start();
+        whole.set_paused(true);
+        lagging.set_full(false);
+        assert!(client.recover(LEDGER).await.is_err());
+        whole.set_paused(false);
+        while client.recover(LEDGER).await.map(|entries| assert_eq!(entries, 1)).is_err() {}
+    }
 }

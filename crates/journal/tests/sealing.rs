@@ -86,3 +86,38 @@ async fn a_sealer_that_began_with_an_old_chain_or_none_still_fences_every_ledger
         assert_holds(&journal, LOG, 20..30).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_for_no_disk_of_the_metadata_store_unless_the_chain_that_it_finds_is_too_old()
+{
+    let (journal, metadata) = journal();
+    let mut writer = journal.create(LOG).await.unwrap();
+    commit(&mut writer, 0..3).await;
+    metadata.catch_up().await;
+    metadata.slow_calls.store(0, Relaxed);
+    assert_holds(&journal, LOG, 0..3).await;
+    assert_eq!(metadata.slow_calls.load(Relaxed), 0);
+
+    for next in 3..30 {
+        commit(&mut writer, next..next + 1).await;
+    }
+    assert_holds(&journal, LOG, 0..30).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_that_was_prepared_before_the_writer_went_on_still_fences_every_ledger() {
+    for prepared_at in 0..30 {
+        let (journal, metadata) = journal();
+        let mut writer = journal.create(LOG).await.unwrap();
+        for next in 0..30 {
+            if next == prepared_at {
+                metadata.catch_up().await;
+                journal.prepare_seal(LOG).await;
+            }
+            commit(&mut writer, next..next + 1).await;
+        }
+        assert_eq!(journal.seal(LOG).await, Ok(positions(0..30)));
+        append(&mut writer, 30..31);
+        assert!(writer.committed().await.is_err());
+    }
+}

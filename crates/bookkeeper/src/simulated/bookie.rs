@@ -73,6 +73,11 @@ impl SimulatedBookie {
         self.resumed.notify_waiters();
     }
 
+    /// Has it refuse entries, or take them again.
+    pub fn set_full(&self, is_full: bool) {
+        self.host.lock().disk.is_full = is_full;
+    }
+
     /// Flips a bit in every entry, without the bookie's knowing.
     pub fn corrupt(&self) {
         for entry in self.host.lock().disk.entries_mut() {

@@ -1,5 +1,7 @@
 //! A catalog whose answers are old by the time they arrive, and are sometimes lost.
 
+use std::sync::atomic::Ordering;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -29,10 +31,12 @@ impl Catalog for Simulated {
     }
 
     async fn boots(&self, bookies: &[Address]) -> Result<Vec<Option<BootCount>>, Error> {
+        self.lookups.fetch_add(1, Ordering::Relaxed);
         Ok(self.round_trip(|| bookies.iter().map(|address| self.boot(address)).collect()).await)
     }
 
     async fn get(&self, ledger: LedgerId) -> Result<Option<(Bytes, Version)>, Error> {
+        self.lookups.fetch_add(1, Ordering::Relaxed);
         Ok(self.round_trip(|| self.ledgers.lock().get(&ledger).cloned()).await)
     }
 

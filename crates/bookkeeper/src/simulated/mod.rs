@@ -28,6 +28,7 @@ pub struct Simulated {
     ledgers: Mutex<BTreeMap<LedgerId, (Bytes, Version)>>,
     random: Arc<Randomness>,
     dials: AtomicU64,
+    lookups: AtomicU64,
 }
 
 impl Simulated {
@@ -44,7 +45,8 @@ impl Simulated {
             .enumerate()
             .map(|(n, rack)| Arc::new(SimulatedBookie::new(n, rack, random.clone())))
             .collect();
-        Arc::new(Self { bookies, ledgers: Mutex::default(), random, dials: AtomicU64::new(0) })
+        let (ledgers, dials, lookups) = Default::default();
+        Arc::new(Self { bookies, ledgers, random, dials, lookups })
     }
 
     /// A new client of this cluster.
@@ -65,6 +67,11 @@ impl Simulated {
     /// How often clients have dialled a bookie.
     pub fn dial_count(&self) -> u64 {
         self.dials.load(Ordering::Relaxed)
+    }
+
+    /// How often clients have asked the catalog for one ledger's metadata, or for boot counts.
+    pub fn lookup_count(&self) -> u64 {
+        self.lookups.load(Ordering::Relaxed)
     }
 
     fn bookie(&self, address: &str) -> Option<&Arc<SimulatedBookie>> {

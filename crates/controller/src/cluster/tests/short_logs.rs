@@ -4,6 +4,7 @@ use driftwood_protocol::{Boot, Position};
 
 use super::world::*;
 use crate::cluster::{Command, Heard, TICK};
+use crate::records::Key;
 use crate::view::{LOST_RECORDS, ProgramState, Retry};
 
 /// `p0` and `p3` are on `e0`, whose log this returns.
@@ -146,4 +147,18 @@ fn the_mark_of_one_boot_stops_no_program_of_another_with_its_name() {
     world.node("e0").vitals.earlier_logs.push((Boot(u64::MAX), Position(u64::MAX)));
     world.pass(secs(5));
     assert_eq!(stopped(&world), ["p0", "p3"]);
+}
+
+#[test]
+fn a_seal_is_noted_by_the_one_commit_that_gives_its_programs_new_owners() {
+    let (mut world, log) = world();
+    world.is_journal_down = true;
+    world.kill(&["e0"]);
+    world.commits.clear();
+    world.is_journal_down = false;
+    world.run_until_idle();
+    assert_ne!(world.owner("p0"), "e0");
+    let paths = Vec::from_iter(world.commits[0].iter().map(|it| it.path.clone()));
+    assert!(paths.contains(&Key::Boot(log).path()), "{paths:?}");
+    assert!(paths.iter().any(|it| it.starts_with("cluster/failover-")), "{paths:?}");
 }

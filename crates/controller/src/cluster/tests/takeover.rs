@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Order, Secret};
+use driftwood_protocol::control::{Occasion, Order, Secret};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatVerifier, LogProgress};
 use driftwood_protocol::holding::Supply;
 use driftwood_protocol::{FormatLevel, ProgramId, Spec};
@@ -132,6 +132,30 @@ fn a_new_leader_has_the_programs_that_were_awake_restored_by_even_heirs_before_i
     world.run_until_idle();
     let running = world.nodes.values().filter(|it| !it.is_paused).flat_map(|it| it.running());
     assert!(BTreeSet::from_iter(running.map(|it| it.program)).is_superset(&awake));
+}
+
+#[test]
+fn a_new_leader_has_heirs_replay_as_far_as_it_heard_the_log_to_be_durable_as_a_follower() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.pass(secs(20));
+    let (owner, incarnation) = (world.owner("p0"), world.incarnation("p0"));
+    let (log, progress) =
+        (world.nodes[&owner].hello.boot, world.nodes[&owner].vitals.log_progress());
+    for standby in world.inspect("p0").standbys {
+        world.node(&standby).forwarded.insert(log, vec![incarnation]);
+    }
+    world.node(&owner).is_paused = true;
+    hear_all(&mut world, ms(500));
+    let heard = world.heard.iter_mut().find(|it| it.boot == log).unwrap();
+    heard.verifier.verify(&Heartbeat::sign(&Secret::default(), log, 0, progress)).unwrap();
+    world.is_metadata_down = true;
+    world.elect();
+    let prepared = orders(&world).filter_map(|it| match it {
+        Order::Prepare(it, occasion) => Some((it.history.latest.spans.last()?.to?, *occasion)),
+        _ => None,
+    });
+    assert!(progress.durable.0 > 0);
+    assert_eq!(Vec::from_iter(prepared), [(progress.durable, Occasion::Failure)]);
 }
 
 #[test]
