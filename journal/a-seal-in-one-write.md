@@ -30,7 +30,7 @@ Its programs then wait for the metadata store, where they might have run on.
 
 - **One record for the dead log, in place of one for each victim.** Not built. The commit for 16 victims took 5 to 8 ms, and every reader of a record would have to join two.
 - **Close the ledgers in the assignment's commit.** Not built. It would leave as many writes in a row, since the freeze is one, and tie the controller to BookKeeper's metadata.
-- **Look the ledgers up on suspicion.** Not built: three round trips with no disk in them.
+- **Look the ledgers up on suspicion.** Not built then: three round trips with no disk in them. It [has been since](what-an-heir-waits-for.md#looking-ledgers-up-on-suspicion).
 - **Settle in a background task.** A leader that died would still leave that to the next, so repair has to do it anyway.
 
 ## A wrong guess
