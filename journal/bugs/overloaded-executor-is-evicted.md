@@ -44,4 +44,22 @@ So both builds fail a little past the test's load, and the new one no sooner. Th
 
 **A lead,** from reading only. The supervisor's loop in `executor/src/boot.rs` prefers ticks and its programs' news to orders. On a starved core the news may never run out, and an order would then wait for good while the executor is working.
 
-**That lead is now closed off.** Orders that have waited for a whole tick go ahead of ticks and news, until all that were waiting have been followed. A tick alone could starve them: its next one is due 250 ms after the last began, and on a starved core it takes longer than that.
+**That was not the cause.** Orders that have waited for a whole tick now go ahead of ticks and news, since a tick that takes longer than its period could starve them. But the next full run failed in the same way, at a load of over 200.
+
+## The third fix
+
+**Cause.** The supervisor runs on the process's first thread, whose niceness was never set. Guests get absolute ones, down to 0. So it weighed as much as one of fifty ready guests, and a ninth of one if the executor had been started under `nice`, as both failing runs had.
+On a core shared 45 ways that is under a tenth of a millisecond a second. The heartbeat and the I/O threads have priorities of their own, so the executor seemed well in every other way.
+
+**Fix.** That thread has a niceness of -5, which what it starts does not inherit. The other threads of its runtime, which drive its timers, get 0 however nice the process began.
+
+| 70 competitors, under `nice`, one core for each run; six minutes | Runs with an eviction |
+|---|--:|
+| With orders going first | 6 of 6 |
+| And with the priority | 0 of 6 |
+
+The script itself was so starved that it gave no verdict in eleven of those runs, so these are counted from the controller's log.
+
+**Test.** `the_thread_that_follows_orders_goes_ahead_of_guests_and_what_it_starts_does_not`, and the script, unchanged. The order of ticks and orders has no test of its own, and no gain was shown for it.
+
+**Cost.** The supervisor's tick goes ahead of guests. Without the privilege to raise priorities, nothing changes.

@@ -93,7 +93,7 @@ impl Args {
 
     /// Runs the executor until it has been dismissed.
     pub fn run(self, security: &Security, logging: Logging) -> anyhow::Result<()> {
-        super::serve(self.serve(security, logging))
+        super::serve_with(Linux::prepare_thread, self.serve(security, logging))
     }
 
     async fn serve(self, security: &Security, logging: Logging) -> anyhow::Result<()> {

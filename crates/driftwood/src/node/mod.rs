@@ -144,9 +144,17 @@ const RUNTIME_THREADS_MAX: usize = 8;
 /// Runs a node's tasks. Nodes have no clean shutdown: being killed is the one way to
 /// stop, so it is the way that gets tested.
 pub fn serve(node: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    serve_with(|| {}, node)
+}
+
+/// The same, on threads that each call `prepare` first.
+fn serve_with(prepare: fn(), node: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism()?.get().min(RUNTIME_THREADS_MAX);
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .on_thread_start(prepare)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(node);
     // A task stuck on a dead disk must not keep a failed node from exiting.
     runtime.shutdown_background();

@@ -19,7 +19,7 @@ use std::time::Duration;
 use crate::Precedence;
 
 /// No higher than the executor, which carries every guest's events.
-const FAVOURED_NICENESS: i32 = 0;
+pub const FAVOURED_NICENESS: i32 = 0;
 /// A ninth of that weight.
 pub const USUAL_NICENESS: i32 = 10;
 /// No lower: a job holds locks that its own guest may wait for, such as that of the memory map.
