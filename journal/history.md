@@ -39,7 +39,7 @@ A record is written twice for each checkpoint, so it holds at most 64 points. At
 | **Thin for the count** | Chosen. A slow turn is better than none. |
 
 The newest 24 points stay as they are. Of the rest, the two neighbours that are quickest to replay become one, and their segments are joined in the background. No point grows past an eighth of `keep` or of `size`.
-So with T of computing in a history, the slowest reading replays between T/40 and T/20. Points of different code cannot be joined, so after 64 upgrades or rewinds within `keep` the oldest still went. [The bound is now the record's size](points-that-are-whole.md).
+So with T of computing in a history, the slowest reading replays between T/40 and T/20. Points of different code cannot be joined, so after 64 upgrades or rewinds within `keep` the oldest still went. [The bound is now the record's size](points-that-are-whole.md). Old points have since [moved to pages](points-in-pages.md), and thinning also counts a checkpoint's layers.
 
 A running program's second review used to replay the moment again, with the program stopped and a limit of two minutes. It now relies on the first.
 

@@ -36,5 +36,5 @@ A history's points are bounded by the record's compressed size, 256 KiB, and not
 
 ## What is left
 
-- A history with over about 1,000 upgrades and rewinds loses its oldest turns. That goes when the list of points leaves the record.
+- A history with over about 1,000 upgrades and rewinds loses its oldest turns. The list has since [left the record](points-in-pages.md), and the bound stays, since one commit may have to write every page.
 - A rewind to the first turn after a rewind, again and again, makes each such point's chain of parents one longer.

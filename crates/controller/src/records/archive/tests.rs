@@ -214,3 +214,50 @@ fn the_turns_after_a_lost_segment_keep_a_checkpoint_of_their_own() {
         assert_eq!(Vec::from_iter(archive.checkpoints().map(|it| it.chunks))[..3], [0, 10, 20]);
     }
 }
+
+/// What a week of checkpoints leaves, if each has 4 s of replay and the program has a base of so many bytes.
+fn after_a_week(base_bytes: u64, layer_bytes: u64, record_bytes: u64) -> Archive {
+    const CHECKPOINTS: u64 = 3_000;
+    let (mut archive, mut layers) = (Archive::default(), Vec::<Layer>::new());
+    for n in 0..CHECKPOINTS {
+        let (mut next, now_ms) = (displaced(n, layer_bytes), n * WEEK.keep_ms / CHECKPOINTS);
+        let mut top = next.lineage.checkpoint.layers[0];
+        let sizes = Vec::from_iter(layers.iter().map(|it| it.bytes).chain([layer_bytes]));
+        let memory_bytes = usize::try_from(base_bytes * 5 / 2).unwrap();
+        match driftwood_image::compaction(&sizes, memory_bytes).or((n == 0).then_some(0)) {
+            Some(0) => (layers, top.bytes) = (Vec::new(), base_bytes),
+            Some(from) => top.bytes += layers.drain(from..).map(|it| it.bytes).sum::<u64>(),
+            None => {}
+        }
+        layers.push(top);
+        next.lineage.checkpoint.layers.clone_from(&layers);
+        archive.extend(next, WEEK, now_ms);
+        settle(&mut archive, record_bytes, 4_000, now_ms);
+    }
+    archive
+}
+
+/// With `--nocapture` it prints the table in `journal/points-in-pages.md`.
+#[test]
+fn a_full_history_names_a_few_hundred_objects_in_a_few_pages() {
+    for (base_kb, layer_kb, records_kb) in [
+        (3_000, 60, 50),
+        (25_000, 200, 200),
+        (45_000, 500, 300),
+        (45_000, 2_000, 500),
+        (100_000, 8_000, 500),
+    ] {
+        let archive = after_a_week(base_kb * 1_000, layer_kb * 1_000, records_kb * 1_000);
+        let layers = BTreeSet::from_iter(archive.checkpoints().flat_map(|it| &it.layers)).len();
+        let (segments, pages) = (archive.segments().count(), archive.pages().all().len());
+        let ran_s = Vec::from_iter(archive.points.iter().map(|it| it.ran_ms / 1_000));
+        let (all_s, slowest_s) = (ran_s.iter().sum::<u64>(), *ran_s.iter().max().unwrap());
+        println!(
+            "{base_kb} + {layer_kb} KB: {} points, {layers} layers, {segments} segments, {pages} pages, \
+             {all_s} s of replay, {slowest_s} s in the longest",
+            ran_s.len()
+        );
+        assert!(layers + segments <= 750 && pages <= 8);
+        assert!(slowest_s <= 20.max(all_s / 16));
+    }
+}

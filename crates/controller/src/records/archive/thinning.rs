@@ -2,6 +2,8 @@
 //!
 //! Its turns are then replayed from further back, and take longer to read.
 
+use std::cmp::Reverse;
+
 use driftwood_protocol::past::{Point, Retention, Segment};
 
 use super::{Archive, KeptPoint, POINT_RECORD_BYTES, POINTS_MAX, POINTS_PER_RETENTION};
@@ -12,15 +14,20 @@ const UNTHINNED_POINTS: usize = 24;
 const CLOSED_SEGMENTS_MAX: usize = 4;
 
 impl Archive {
-    /// Always joins the two neighbours that are quickest to replay, which keeps the slowest reading short.
+    /// Joins two neighbours that are about the quickest to replay, which keeps the slowest reading short. Of those
+    /// it gives up the checkpoint with the most layers, since each object takes memory on the metadata nodes.
     pub(super) fn thin(&mut self, retention: Retention) {
         while self.points.len() > POINTS_MAX {
             let old = Vec::from_iter(self.points.iter().take(self.points.len() - UNTHINNED_POINTS));
-            let pairs = old.windows(2).enumerate();
-            let cheapest = pairs
-                .filter(|(_, it)| !it[1].is_pinned() && it[0].may_absorb(it[1], retention))
-                .min_by_key(|(_, it)| it[0].ran_ms.saturating_add(it[1].ran_ms));
-            let Some((index, _)) = cheapest else { return };
+            let joins = old.windows(2).enumerate().filter_map(|(index, it)| {
+                let layers = it[1].point.lineage.checkpoint.layers.len();
+                let may_join = !it[1].is_pinned() && it[0].may_absorb(it[1], retention);
+                may_join
+                    .then(|| (Reverse(layers), it[0].ran_ms.saturating_add(it[1].ran_ms), index))
+            });
+            let least_ms = joins.clone().map(|(_, ran_ms, _)| ran_ms).min().unwrap_or(0);
+            let quick = joins.filter(|(_, ran_ms, _)| ran_ms - least_ms <= least_ms / 2);
+            let Some((_, _, index)) = quick.min() else { return };
             let later = self.points.remove(index + 1);
             self.points.change(index, |it| it.absorb(later));
         }
