@@ -261,3 +261,13 @@ fn a_full_history_names_a_few_hundred_objects_in_a_few_pages() {
         assert!(slowest_s <= 20.max(all_s / 16));
     }
 }
+
+#[test]
+#[should_panic = "a known issue"]
+fn expected_failure_the_objects_of_40_000_full_histories_fit_a_heap_of_4_gib() {
+    const HEAP_BYTES_PER_OBJECT: usize = 840;
+    let archive = after_a_week(45_000_000, 2_000_000, 500_000);
+    let layers = BTreeSet::from_iter(archive.checkpoints().flat_map(|it| &it.layers)).len();
+    let objects = layers + archive.segments().count();
+    assert!(40_000 * objects * HEAP_BYTES_PER_OBJECT <= 4 << 30, "a known issue");
+}
