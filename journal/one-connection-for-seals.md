@@ -39,9 +39,11 @@ A loser's answer is now received and dropped, where it used to be cut off. A wri
 ## What it gains
 
 Twenty of 32 executors vanish at once, with 60 victims (the C relay, at 100 events a second). Each node has a network namespace, with TLS and no added delay, and there are three bookies.
-These are dev builds on twelve cores of a busy machine. Each figure is the median and the worst, in ms.
+These are dev builds on twelve cores of a busy machine, taking turns, with a fresh cluster for each of three runs. Times are each run's median, with the worst of all runs after it, in ms.
 
 | | Dials that the bookies took | From the verdict to the seal | From the last heartbeat until live |
 |---|---|---|---|
-| Before | 687, half of them the leader's | 544; 595 | 876; 962 |
-| With this change alone | 0 | 58; 68 | 357; 400 |
+| Before | 687, 699, 570; half were the leader's | 544, 395, 436; 595 | 876, 756, 761; 962 |
+| With this change alone | 0, 0, 0 | 58, 45, 84; 93 | 357, 369, 378; 433 |
+
+The verdict came at 250 ms in all of them. A release build's handshakes are cheaper, and a fleet has more bookies to share them, so expect less there. It has longer round trips, though, and this kernel could not add any.

@@ -48,6 +48,33 @@ A seal began with three round trips to the metadata store: the chain, each open 
 They were always allowed to be stale. The freeze is a compare-and-swap, and the write that closes a ledger checks its version and the boot counts. If either fails, the seal looks again.
 A false suspicion costs five reads.
 
+## What they gain
+
+The rig is [the same](one-connection-for-seals.md#what-it-gains), with three runs of each, not in turns. Times are each run's median, with the worst of all runs after it, in ms.
+
+| | Verdict to seal | Commit to live | Last heartbeat to live |
+|---|---|---|---|
+| The shared connection alone | 58, 45, 84; 93 | 42, 29, 36; 98 | 357, 369, 378; 433 |
+| With all of this entry | 63, 35, 68; 93 | 22, 34, 17; 85 | 349, 338, 363; 396 |
+
+The median victim now waits under 1 ms for the log after `Assign`, and the worst 23. With the leader lost too, once each, victims were live after 1,264 ms before both entries' changes and after 678 with them, and the worst after 1,361 and 735.
+
+**The three changes were not timed apart.** Two of them save round trips, which take a few tens of microseconds here, and the lookups' gain is lost in the noise. What each does by itself is known only as a count:
+
+| Change | Before | After |
+|---|---|---|
+| The budget: segments of moves that a victim waits behind | All that were queued | None. **No run had moves with logs heavy enough to fill the budget,** so that this caused the fleet's worst stalls is still a guess. |
+| Quorum writes for each pair of heir and log | 1 | 0 |
+| Round trips to bookies after `Assign`, if the suspect wrote at most 32 more entries | 2 | 0 |
+| Round trips to the metadata store between the verdict and the fence | 3 | 0 |
+
+## What is left
+
+- **A bookie's reader waits until its answer has gone to the socket,** and the express lane has two. An heir whose machine stalls with a full socket holds one for up to a second, and with it the fences of half the ledgers on that bookie.
+  The other two bookies are enough for a seal, unless the same heir holds them too. More threads would make that rarer. It was not seen, and not tried.
+- **A new leader's seals took 145 ms,** and not 60. Its suspicion and its verdict come together, so it looks nothing up ahead. The rest was not traced.
+- The fence, two reads, the write-back, the closing write and the commit are still in a row.
+
 ## What needed no change
 
 - **A new leader uses the durable position that it heard as a follower.** [Marks of logs](marks-of-logs.md) had just brought that with it. A test now holds it.
