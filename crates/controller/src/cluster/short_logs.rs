@@ -22,7 +22,8 @@ use super::Cluster;
 use super::fleet::Program;
 use super::names::Names;
 use crate::records::{BootRecord, Key, ProgramRecord};
-use crate::view::{Ending, LOST_RECORDS, PastIncarnation};
+use crate::view::RefusalKind::Conflict;
+use crate::view::{Ending, LOST_RECORDS, PastIncarnation, Refusal, is_for_lost_records};
 
 /// So many programs are looked at in each tick of a search, since a long sleeper has to be decoded for that.
 const SEARCHED_PER_TICK: usize = 2_048;
@@ -57,6 +58,21 @@ impl ShortLogs {
         if program.record.past.iter().any(|it| self.loss_in(it).is_some()) {
             self.condemned.insert(program.id());
         }
+    }
+}
+
+impl Program {
+    /// Whether it has been stopped for that, and nobody has accepted the loss.
+    pub fn has_lost_records(&self) -> bool {
+        self.record.outcome.as_ref().is_some_and(is_for_lost_records)
+    }
+
+    /// What a rollback says of such a program.
+    pub fn refusal_until_retry(&self) -> Refusal {
+        let name = &self.spec.name;
+        Conflict.because(format!(
+            "cannot roll `{name}` back yet: {LOST_RECORDS}, and only `driftwood retry {name}` accepts that"
+        ))
     }
 }
 
@@ -143,7 +159,8 @@ impl Cluster {
         if program.record.long_sleep.is_some() {
             program.end_long_sleep(clock);
         }
-        let may_run = program.record.outcome.is_none();
+        // One that has failed too must not be brought back with the others that have.
+        let may_run = program.record.outcome.is_none() || program.health().is_some();
         drop(program);
         if may_run {
             self.sleeper_copies.handle_wake(id);

@@ -27,7 +27,7 @@ pub use self::labels::{Labels, check_labels, parse_selectors};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView, StoreNodeState, StoreNodeView};
 pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{
-    Ending, Forked, Inspection, LOST_RECORDS, PastIncarnation, ProgramState, ProgramView, Rewound,
+    Ending, Forked, Inspection, LOST_RECORDS, is_for_lost_records, PastIncarnation, ProgramState, ProgramView, Rewound,
     StreamKind, StreamView, TurnView,
 };
 pub use self::refusal::{Refusal, RefusalKind};

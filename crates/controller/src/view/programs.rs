@@ -232,6 +232,11 @@ pub struct PastIncarnation {
 /// How the outcome of a program begins that has diverged because its log ends too early. A retry accepts that loss.
 pub const LOST_RECORDS: &str = "the journal has lost records";
 
+/// Whether `outcome` is such a one.
+pub fn is_for_lost_records(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Diverged(why) if why.starts_with(LOST_RECORDS))
+}
+
 /// Why an incarnation ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

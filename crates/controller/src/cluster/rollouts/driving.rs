@@ -256,6 +256,7 @@ impl Cluster {
                 return (is_saved && is_there).then_some(()).ok_or_else(|| Pending.because(""));
             }
             Due::AfterRelease => return Err(cannot("it has come from a backup")),
+            Due::AfterRetry => return Err(program.refusal_until_retry()),
             Due::Impossible(why) => return Err(cannot(why)),
             Due::RewindFailure if tried.has_rewound => {
                 return Err(cannot("it fails as it gives its state"));

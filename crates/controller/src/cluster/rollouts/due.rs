@@ -32,6 +32,8 @@ pub enum Due {
     RewindUpgrade,
     /// It has come from a backup, and nothing is done to it until it is released.
     AfterRelease,
+    /// The journal has lost records of it. To bring it back would accept that, which only a command that names it does.
+    AfterRetry,
     /// It would have to go back, and cannot.
     Impossible(&'static str),
 }
@@ -69,7 +71,12 @@ pub fn next_step<'a>(revisions: &'a Revisions, program: &Program) -> Option<(Aim
         let is_stuck = aim.rollout.stopped.is_some() || matches!(due, Due::Impossible(_));
         (is_stuck, aim.rollout.is_canary())
     })?;
-    Some((aim, if program.record.is_from_backup { Due::AfterRelease } else { due }))
+    let due = match due {
+        _ if program.record.is_from_backup => Due::AfterRelease,
+        Due::RewindFailure | Due::RewindUpgrade if program.has_lost_records() => Due::AfterRetry,
+        due => due,
+    };
+    Some((aim, due))
 }
 
 impl<'a> Aim<'a> {

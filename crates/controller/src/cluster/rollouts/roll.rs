@@ -126,6 +126,7 @@ impl Roll {
         let id = program.id();
         let is_outdated = self.noted.get(&id).is_some_and(|it| match it.0 {
             Hitch::HadFailed => program.record.outcome.is_none(),
+            Hitch::Failed if it.1 == program.refusal_until_retry().error => true,
             hitch => hitch == Hitch::FromBackup,
         });
         if is_outdated {

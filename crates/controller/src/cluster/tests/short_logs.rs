@@ -2,10 +2,11 @@ use driftwood_protocol::control::{Outcome, Report, Secret};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatVerifier};
 use driftwood_protocol::{Boot, Position};
 
+use super::rollbacks::{KEEP_STATE, REWIND, after_bad_release, roll_back};
 use super::world::*;
 use crate::cluster::{Command, Heard, TICK};
 use crate::records::Key;
-use crate::view::{LOST_RECORDS, ProgramState, Retry};
+use crate::view::{Hitch, LOST_RECORDS, ProgramState, Retry};
 
 /// `p0` and `p3` are on `e0`, whose log this returns.
 fn world() -> (World, Boot) {
@@ -161,4 +162,41 @@ fn a_seal_is_noted_by_the_one_commit_that_gives_its_programs_new_owners() {
     let paths = Vec::from_iter(world.commits[0].iter().map(|it| it.path.clone()));
     assert!(paths.contains(&Key::Boot(log).path()), "{paths:?}");
     assert!(paths.iter().any(|it| it.starts_with("cluster/failover-")), "{paths:?}");
+}
+
+#[test]
+fn a_rollback_brings_no_such_program_back_until_it_has_been_retried() {
+    for (how, has_new_leader) in [(REWIND, false), (REWIND, true), (KEEP_STATE, false)] {
+        let (mut world, _) = after_bad_release(6);
+        let owner = world.owner("p0");
+        let log = world.nodes[&owner].hello.boot;
+        world.pass(secs(1));
+        world.log_ends.insert(log, Position(world.nodes[&owner].vitals.durable.0 - 1));
+        world.kill(&[&owner]);
+        let lost = stopped(&world);
+        assert!(lost.contains(&"p0".into()));
+
+        roll_back(&mut world, how).unwrap();
+        if has_new_leader {
+            world.elect();
+        }
+        assert_eq!(world.settled().up_to_date, 6 - lost.len());
+        assert_eq!((stopped(&world), world.stragglers(Hitch::Failed)), (lost.clone(), lost.clone()));
+
+        retry(&mut world, "p0");
+        assert_eq!(world.settled().up_to_date, 7 - lost.len());
+        assert!(world.running("one").contains(&"p0".into()));
+        assert_eq!(world.stragglers(Hitch::Failed), lost[1..]);
+    }
+}
+
+#[test]
+fn a_program_that_has_failed_before_the_loss_is_known_needs_its_own_retry_too() {
+    let (mut world, log) = world();
+    let end = world.nodes["e0"].vitals.durable;
+    world.kill(&["e0"]);
+    world.fail("p0");
+    come_back(&mut world, log, end.next());
+    world.pass(secs(5));
+    assert_eq!(stopped(&world), ["p0", "p3"]);
 }

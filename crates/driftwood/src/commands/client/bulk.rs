@@ -3,7 +3,7 @@
 use anyhow::{anyhow, ensure};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{
-    LOST_RECORDS, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
+    is_for_lost_records, LOST_RECORDS, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
 };
 use driftwood_protocol::control::Outcome;
 use futures::{TryStreamExt, stream};
@@ -174,7 +174,7 @@ pub fn naming(program: &ProgramView, refusal: Refusal) -> Refusal {
 }
 
 fn has_lost_records(program: &ProgramView) -> bool {
-    matches!(&program.outcome, Some(Outcome::Diverged(why)) if why.starts_with(LOST_RECORDS))
+    program.outcome.as_ref().is_some_and(is_for_lost_records)
 }
 
 fn check_recovered(retried: &ProgramView) -> Result<(), Refusal> {
