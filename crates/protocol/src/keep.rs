@@ -31,6 +31,8 @@ pub enum Reason {
     Forked,
     /// A rewind may have to begin here: it is the refuge, or the fallback of a program that has ended.
     Rescue,
+    /// It is the way back from an upgrade, and nobody has read the store's copy since.
+    Unread,
     /// The saved record names it for later, and no restore needs it. Only the store keeps these, so there may be many.
     Pinned,
 }

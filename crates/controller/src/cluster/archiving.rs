@@ -334,6 +334,7 @@ impl Cluster {
 
     fn review_archive(&mut self, id: ProgramId) {
         let (now_ms, has_damage) = (self.clock_ms(), self.forget_lost_points(id));
+        let awaits_commit = self.have_ways_back_read(id);
         self.change_archive(id, |it, of| {
             let nothing = History::default();
             let recovery = if of.keeps_history() { &of.record.history } else { &nothing };
@@ -356,7 +357,7 @@ impl Cluster {
         let expires_ms =
             program.map(|it| it.record.archive.expires_ms(it.spec.history).unwrap_or(u64::MAX));
         let mut wait = expires_ms.map(|it| Duration::from_millis(it.saturating_sub(now_ms)));
-        wait = wait.min(Some(if has_damage { PAUSE } else { Duration::MAX }));
+        wait = wait.min(Some(if has_damage || awaits_commit { PAUSE } else { Duration::MAX }));
         match program.and_then(|it| self.next_copy(it)) {
             Some(order) => {
                 self.advance_copy(Copying { program: id, ..order }, waited);

@@ -45,13 +45,15 @@ fn gather(id: ProgramId, fleet: &Fleet, forks: &Forks, detail: Detail) -> KeepLi
     list
 }
 
-/// Adds what the records of `program` name of `id` that only the store keeps.
+/// Adds what the records of `program` name of `id` for later.
 fn pin(list: &mut KeepList, id: ProgramId, program: &Program, may_condemn: bool, detail: Detail) {
     let (own, saved) = (program.id(), program.saved.as_ref());
     let later = program.saving.iter().chain([&program.record]).filter(|it| Some(*it) != saved);
     for (record, is_saved) in
         saved.map(|it| (it, true)).into_iter().chain(later.map(|it| (it, false)))
     {
+        let unread = record.archive.unread_ways_back(own).filter(|it| it.0 == id);
+        unread.for_each(|(_, it)| list.add(Reason::Unread, &it.layers));
         if detail == Detail::ForHolders && saved.is_some_and(|it| it.archive == record.archive) {
             let newest = record.archive.newest_layer().filter(|_| own == id);
             newest.into_iter().for_each(|it| list.pin(&[it], is_saved && may_condemn));

@@ -75,6 +75,9 @@ impl Cluster {
                 self.fleet.change(id, |it| it.record.is_proved = true);
                 self.unsaved.routinely(Key::Program(id));
             }
+            Wait::WayBack(program, top) => {
+                self.change_archive(program, |it, _| it.handle_way_back_read(program, id, top));
+            }
             _ => {}
         }
     }
@@ -197,6 +200,22 @@ impl Cluster {
         if let Some(wait) = wait.filter(|it| !self.audit.is_waiting(id, *it)) {
             self.audit.wait(Subject::Program(id), wait, self.now);
         }
+    }
+
+    /// Has the store's copies of the program's new ways back read, once those are saved. Returns whether any is not.
+    pub(super) fn have_ways_back_read(&mut self, id: ProgramId) -> bool {
+        let Some(Program { record, saved, .. }) = self.fleet.program(id) else { return false };
+        let mut has_unsaved = false;
+        for unread @ (of, checkpoint) in record.archive.unread_ways_back(id) {
+            let is_saved =
+                saved.iter().any(|it| it.archive.unread_ways_back(id).any(|it| it == unread));
+            let wait = checkpoint.layers.last().map(|top| Wait::WayBack(id, top.moment()));
+            if let Some(wait) = wait.filter(|it| is_saved && !self.audit.is_waiting(of, *it)) {
+                self.audit.wait(Subject::Program(of), wait, self.now);
+            }
+            has_unsaved |= !is_saved;
+        }
+        has_unsaved
     }
 
     /// The program waits, without an owner, until its layers are repaired.

@@ -27,8 +27,8 @@ pub use self::labels::{Labels, check_labels, parse_selectors};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView, StoreNodeState, StoreNodeView};
 pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{
-    Ending, Forked, Inspection, LOST_RECORDS, is_for_lost_records, PastIncarnation, ProgramState, ProgramView, Rewound,
-    StreamKind, StreamView, TurnView,
+    Ending, Forked, Inspection, LOST_RECORDS, PastIncarnation, ProgramState, ProgramView, Rewound,
+    StreamKind, StreamView, TurnView, is_for_lost_records,
 };
 pub use self::refusal::{Refusal, RefusalKind};
 pub use self::requests::{

@@ -33,6 +33,8 @@ pub enum Wait {
     Restore(ProgramId),
     /// The layers of this fork, which a rewind has left, are left to the store.
     Pin(ProgramId),
+    /// So is this program's way back from an upgrade, whose checkpoint ends in that capture.
+    WayBack(ProgramId, Moment),
 }
 
 impl Wait {
@@ -119,6 +121,7 @@ impl Case {
             }
             Wait::Restore(id) => facts.fleet.program(id).is_some_and(Program::awaits_repair),
             Wait::Pin(id) => facts.fleet.program(id).is_some_and(|it| it.record.is_only_kept()),
+            Wait::WayBack(id, top) => facts.unread_way_back(id, top).is_some(),
         });
         let is_needed = !named.is_empty() && !facts.needed(subject).is_empty();
         let is_over = |wait: &Wait| named.is_empty() || !is_needed && *wait != Wait::Scrub;
@@ -317,6 +320,11 @@ impl Case {
                     let mut lineages = it.record.history.kept();
                     lineages.all(|one| self.is_sound(it, one, findings)).then_some(true)
                 }),
+                Wait::WayBack(id, top) => facts.unread_way_back(id, top).and_then(|(of, it)| {
+                    let is_lost = self.newest_damaged(of, &it.layers).is_some()
+                        && self.is_lost(&findings.subject, facts);
+                    (is_lost || self.are_sound(of, &it.layers, findings)).then_some(true)
+                }),
                 Wait::Restore(id) => facts.fleet.program(id).and_then(|it| {
                     (self.is_sound(it, &it.record.history.latest, findings)
                         || self.may_try_fallback(it, findings, facts.now))
@@ -397,11 +405,15 @@ impl Case {
         may
     }
 
-    /// A layer that the check did not name is newer than the check, and was read back when it was stored.
     fn is_sound(&self, program: &Program, lineage: &Lineage, findings: &Findings) -> bool {
         let own = (program.id(), &lineage.checkpoint);
         let (id, checkpoint) = lineage.parent.as_ref().map_or(own, |it| (it.id, &it.checkpoint));
-        checkpoint.layers.iter().map(|layer| Object::Layer(id, *layer)).all(|layer| {
+        self.are_sound(id, &checkpoint.layers, findings)
+    }
+
+    /// A layer that the check did not name is newer than the check, and was read back when it was stored.
+    fn are_sound(&self, id: ProgramId, layers: &[Layer], findings: &Findings) -> bool {
+        layers.iter().map(|layer| Object::Layer(id, *layer)).all(|layer| {
             !self.damaged.contains_key(&layer)
                 && findings.conditions.iter().all(|it| it.0 != layer || is_good(it.1))
         })

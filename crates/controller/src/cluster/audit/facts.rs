@@ -5,7 +5,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::{Boot, Layer, ProgramId};
+use driftwood_protocol::holding::Moment;
+use driftwood_protocol::{Boot, Checkpoint, Layer, ProgramId};
 
 use crate::cluster::apps::Apps;
 use crate::cluster::fleet::{Fleet, Program};
@@ -62,12 +63,25 @@ impl<'a> Facts<'a> {
     /// The checkpoints that the leader's latest decisions make of the program's layers, its own latest first.
     pub fn checkpoints(&self, id: ProgramId) -> Vec<Vec<Layer>> {
         let mut all = Vec::new();
-        for it in self.dependants(id).flat_map(|it| it.record.history.checkpoints_of(it.id(), id)) {
+        let unread = self.dependants(id).flat_map(|it| it.record.archive.unread_ways_back(it.id()));
+        let needed =
+            self.dependants(id).flat_map(|it| it.record.history.checkpoints_of(it.id(), id));
+        for it in needed.chain(unread.filter(|it| it.0 == id).map(|it| it.1)) {
             if !it.layers.is_empty() && !all.contains(&it.layers) {
                 all.push(it.layers.clone());
             }
         }
         all
+    }
+
+    /// That of the program's unread ways back which ends in `top`, with whose layers it is made of.
+    pub(super) fn unread_way_back(
+        &self,
+        id: ProgramId,
+        top: Moment,
+    ) -> Option<(ProgramId, &'a Checkpoint)> {
+        let mut unread = self.fleet.program(id)?.record.archive.unread_ways_back(id);
+        unread.find(|it| it.1.layers.last().map(Layer::moment) == Some(top))
     }
 
     /// Whether no repair is due, since only kept points name it, or records that are about to be saved over.

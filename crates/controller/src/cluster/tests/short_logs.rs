@@ -181,7 +181,10 @@ fn a_rollback_brings_no_such_program_back_until_it_has_been_retried() {
             world.elect();
         }
         assert_eq!(world.settled().up_to_date, 6 - lost.len());
-        assert_eq!((stopped(&world), world.stragglers(Hitch::Failed)), (lost.clone(), lost.clone()));
+        assert_eq!(
+            (stopped(&world), world.stragglers(Hitch::Failed)),
+            (lost.clone(), lost.clone())
+        );
 
         retry(&mut world, "p0");
         assert_eq!(world.settled().up_to_date, 7 - lost.len());

@@ -1,5 +1,6 @@
 //! The way back from each upgrade is kept for its day, and each kept point is whole in itself.
 
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::rewind::Before;
 use driftwood_protocol::trace::Unread;
@@ -101,4 +102,51 @@ fn a_way_back_from_before_a_first_checkpoint_keeps_the_past_that_it_needs_and_no
     let program = world.cluster.named_program("p").unwrap();
     let list = keep::list(program.id(), &world.cluster.fleet, &world.cluster.forks);
     assert!(list.objects(program.id()).is_superset(&program.record.objects(program.id())));
+}
+
+/// Whether executors are told to keep the layer.
+fn is_held(world: &World, layer: Layer) -> bool {
+    let id = world.incarnation("p").program;
+    world.cluster.holders_list(id).objects(id).contains(&Object::Layer(id, layer))
+}
+
+/// The store's copy of the old code's checkpoint is corrupt, which nobody can find until recovery has done with that.
+fn upgraded_beside_damage(keep: &str, has_copy: bool) -> (World, Layer) {
+    let mut world = world(keep);
+    checkpoint(&mut world, 1);
+    let layer = checkpoint(&mut world, 2);
+    let object = Object::Layer(world.incarnation("p").program, layer);
+    (world.damaged, world.is_damage_silent) = ([object.clone()].into(), true);
+    for node in world.nodes.values_mut() {
+        node.ignores_audits = true;
+        node.copies.extend(has_copy.then(|| object.clone()));
+    }
+    upgrade(&mut world, "new");
+    (3..=4).for_each(|serial| _ = checkpoint(&mut world, serial));
+    copy_all(&mut world);
+    assert_eq!(world.inspect("p").history.refuge, None);
+    assert!(is_held(&world, layer));
+    world.nodes.values_mut().for_each(|it| it.ignores_audits = false);
+    world.elect();
+    world.pass(secs(70));
+    (world, layer)
+}
+
+#[test]
+fn executors_keep_a_way_back_until_it_has_been_read_in_the_store_and_mend_it_there() {
+    for keep in ["1s", "1h"] {
+        let (world, old) = upgraded_beside_damage(keep, true);
+        let layers = archive(&world).checkpoints().flat_map(|it| &it.layers);
+        let [&new] = Vec::from_iter(layers.filter(|it| it.moment() == old.moment()))[..] else {
+            panic!("it is not kept")
+        };
+        assert!(new.is_rewrite_of(&old) && !is_held(&world, new));
+        assert!(!world.has_problem("checkpoint store"));
+    }
+}
+
+#[test]
+fn a_way_back_of_which_nobody_has_a_good_copy_is_reported_as_lost() {
+    let (world, layer) = upgraded_beside_damage("1s", false);
+    assert!(!is_held(&world, layer) && world.has_problem("lost a part of the history"));
 }

@@ -3,9 +3,10 @@
 //! A history's [refuge](driftwood_protocol::refuge) has the same moment, but only for two checkpoints, since it keeps
 //! a part of a log from being trimmed. A point's records are copied to the store, so it can stay for a day.
 
-use driftwood_protocol::History;
+use driftwood_protocol::holding::Moment;
 use driftwood_protocol::past::{Point, Segment};
 use driftwood_protocol::refuge::OldCode;
+use driftwood_protocol::{Checkpoint, History, Layer, ProgramId};
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, KeptPoint, RECORD_BYTES_MAX, encode_compactly, stored_bytes};
@@ -20,6 +21,20 @@ pub(super) struct HandOver {
     pub until_ms: u64,
     /// What tells its spec from the next, until a segment has that.
     old_code: Option<OldCode>,
+    /// Set until the store's copy of its checkpoint has been read. Executors keep theirs until then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unread: bool,
+}
+
+impl KeptPoint {
+    pub(super) fn is_unread(&self) -> bool {
+        self.hand_over.as_ref().is_some_and(|it| it.is_unread)
+    }
+
+    /// The checkpoint from which its end is replayed, with whose layers that is made of.
+    fn last_checkpoint(&self, own: ProgramId) -> (ProgramId, &Checkpoint) {
+        self.shortcuts.last().map_or_else(|| self.first_checkpoint(own), |it| (own, &it.0))
+    }
 }
 
 impl Archive {
@@ -30,10 +45,32 @@ impl Archive {
             last.end = last.lineage.spans.is_empty().then(|| last.start());
             self.points.push(KeptPoint::new(last, now_ms));
         }
-        let hand_over = HandOver { until_ms: now_ms.saturating_add(KEPT_FOR_MS), old_code };
+        let is_unread = (self.points.last())
+            .is_some_and(|it| !it.last_checkpoint(ProgramId::default()).1.layers.is_empty());
+        let hand_over =
+            HandOver { until_ms: now_ms.saturating_add(KEPT_FOR_MS), old_code, is_unread };
         // Only hundreds of rollbacks get this far. Each leaves code that is being taken back.
         let has_room = self.hand_overs_in_record() <= RECORD_BYTES_MAX;
         self.points.change_last(|it| it.hand_over = has_room.then_some(hand_over));
+    }
+
+    /// The checkpoints of the ways back that executors still have to keep, each with whose layers it is made of.
+    pub fn unread_ways_back(
+        &self,
+        own: ProgramId,
+    ) -> impl Iterator<Item = (ProgramId, &Checkpoint)> {
+        let unread = self.points.among(|it| it.has_unread).filter(|it| it.is_unread());
+        unread.map(move |it| it.last_checkpoint(own)).filter(|it| !it.1.layers.is_empty())
+    }
+
+    /// Leaves to the store the one that ends in the capture `top` `of` some program.
+    pub fn handle_way_back_read(&mut self, own: ProgramId, of: ProgramId, top: Moment) {
+        let is_that = |kept: &KeptPoint| {
+            let (whose, checkpoint) = kept.last_checkpoint(own);
+            whose == of && checkpoint.layers.last().map(Layer::moment) == Some(top)
+        };
+        self.points
+            .change_each(is_that, |it| it.hand_over.iter_mut().for_each(|it| it.is_unread = false));
     }
 
     /// Whether an upgrade may add a way back.

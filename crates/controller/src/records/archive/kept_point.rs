@@ -137,9 +137,10 @@ impl KeptPoint {
         std::iter::once(first).chain(self.shortcuts.iter_mut().map(move |it| (own, &mut it.0)))
     }
 
-    /// Keeps at most so many of those whose records have been copied, and returns how many.
+    /// Keeps at most so many of those whose records have been copied, and returns how many. A way back keeps its last besides.
     pub fn keep_shortcuts(&mut self, room: usize) -> usize {
         let (stored_until, mut last_ms) = (self.point.stored_until(), 0);
+        let way_back = self.shortcuts.pop_if(|_| self.hand_over.is_some());
         let copied = self.shortcuts.partition_point(|it| it.0.chunks < stored_until);
         let waiting = self.shortcuts.split_off(copied);
         self.shortcuts.retain(|&(_, ran_ms)| {
@@ -149,7 +150,7 @@ impl KeptPoint {
         });
         self.shortcuts.drain(..self.shortcuts.len().saturating_sub(room));
         let kept = self.shortcuts.len();
-        self.shortcuts.extend(waiting.into_iter().filter(|_| self.uncopied > 0));
+        self.shortcuts.extend(waiting.into_iter().filter(|_| self.uncopied > 0).chain(way_back));
         kept
     }
 

@@ -40,6 +40,7 @@ pub(super) struct Outline {
     pub count: usize,
     pub has_spans: bool,
     pub has_parents: bool,
+    pub has_unread: bool,
     /// Of all in their own checkpoints.
     pub newest_layer: Option<Layer>,
 }
@@ -56,6 +57,7 @@ impl Outline {
             count: 1,
             has_spans: kept.has_spans() || !lineage.spans.is_empty(),
             has_parents: lineage.parent.is_some() || kept.is_inherited,
+            has_unread: kept.is_unread(),
             newest_layer: checkpoints.flat_map(|it| &it.layers).max().copied(),
         }
     }
@@ -65,6 +67,7 @@ impl Outline {
             count: self.count + other.count,
             has_spans: self.has_spans || other.has_spans,
             has_parents: self.has_parents || other.has_parents,
+            has_unread: self.has_unread || other.has_unread,
             newest_layer: self.newest_layer.max(other.newest_layer),
         }
     }

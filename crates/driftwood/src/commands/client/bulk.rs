@@ -3,7 +3,8 @@
 use anyhow::{anyhow, ensure};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{
-    is_for_lost_records, LOST_RECORDS, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
+    LOST_RECORDS, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
+    is_for_lost_records,
 };
 use driftwood_protocol::control::Outcome;
 use futures::{TryStreamExt, stream};
