@@ -10,6 +10,7 @@ import { transform } from "esbuild";
 
 import { shapeOf, written } from "./classes.js";
 import { capturedLocals, namesIn, nodesIn } from "./closures.js";
+import { wordsIn } from "./words.js";
 
 /** @typedef {Record<string, any>} Node */
 
@@ -96,26 +97,7 @@ async function describe(source, loader, module, path) {
     entries.push(declaration("default", "__ownDefault", { kind: "const", isLiteral: isLiteral(exported) }));
     text += `\nimport __ownDefault from ${JSON.stringify(`./${basename(path)}`)};`;
   }
-  return { names: `[${entries.join(", ")}]`, words: wordsIn(tree), text };
-}
-
-/** The text of the file's part of guest/carry/names.js's `words`. @param {Node} tree */
-function wordsIn(tree) {
-  const [all, outside] = [[...nodesIn(tree, () => true)], [...nodesIn(tree, (it) => !/Function/.test(it.type))]];
-  /** @type {(nodes: Node[]) => unknown[]} */
-  const literals = (nodes) => nodes.filter((it) => it?.type === "Literal").map((it) => it.value);
-  /** @type {(nodes: Node[]) => Node[]} */
-  const targets = (nodes) => nodes.filter((it) => it.type === "AssignmentExpression" && it.left.property && !it.left.computed).map((it) => it.left);
-  /** @type {(values: unknown[]) => string[]} */
-  const short = (values) => [...new Set(values.filter((it) => /^(string|number)$/.test(typeof it)).map(String))].filter((it) => it.length <= 200);
-  const properties = all.flatMap((it) => (it.type === "ObjectExpression" ? it.properties : []));
-  const pairs = all.flatMap((it) => (it.callee?.name === "Map" ? (it.arguments[0]?.elements ?? []) : []));
-  const keys = [...properties.map((it) => (it.computed ? undefined : it.key?.name)), ...literals([...properties.map((it) => it.key), ...pairs.map((it) => it?.elements?.[0])])];
-  const declared = new Set(short([...keys, ...literals(outside).filter((it) => typeof it === "string"), ...targets(outside).map((it) => it.property.name)]));
-  const mentioned = short([...literals(all), ...targets(all).map((it) => it.property.name)]).filter((it) => !declared.has(it));
-  const assigned = short(targets(all).filter((it) => it.object.type !== "ThisExpression").map((it) => it.property.name));
-  // It must add no line.
-  return JSON.stringify({ declared: [...declared], mentioned, assigned }).replace(/[\u2028\u2029]/g, (it) => `\\u${it.charCodeAt(0).toString(16)}`);
+  return { names: `[${entries.join(", ")}]`, words: wordsIn(tree, [...found.keys(), ...capturedLocals(tree).map((it) => it.name)]), text };
 }
 
 /** @param {string} name @param {string} place How the code reaches it. @param {Node} facts */

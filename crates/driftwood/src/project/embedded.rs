@@ -170,6 +170,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "build/transfers.js"),
     file!("js", "build/unicode.js"),
     file!("js", "build/variables.js"),
+    file!("js", "build/words.js"),
     file!("js", "build/wrap.js"),
     file!("js", "build/zlib.js"),
     file!("js", "build/zones.js"),

@@ -3,7 +3,7 @@
 import { concat } from "../bytes.js";
 import { attempt, isPlace, MUST_WAIT, refusal } from "./answers.js";
 import { enumsOf } from "./enums.js";
-import { isObject, isWithin, Names } from "./names.js";
+import { isObject, isWithin, Names, wordsOf } from "./names.js";
 import { Packer } from "./packing.js";
 import { Parts } from "./parts.js";
 import { findPending } from "./pending.js";
@@ -58,7 +58,7 @@ export function give(plan) {
     proposal: { keep: proposal.keep.filter((it) => !(it in proposal.undecided || it in unreachable)), drop: proposal.drop, undecided: { ...proposal.undecided, ...unreachable } },
   };
   const origins = new Origins(names, (it) => ["object", packer.indexOf(it)]);
-  for (const it of packed) it.origin = origins.add(parts.of(kept.get(it.name)).first, kept.get(it.name).value);
+  for (const it of packed) it.origin = origins.add(parts.of(kept.get(it.name)).first, kept.get(it.name).value, wordsOf(kept.get(it.name).name));
   const shared = findShared([...unkept, ...holders], paths, isDropped, parts, packer);
   const { entries, fields, shapes } = packer;
   const contents = { variables: packed, entries, fields, beside: {}, origins: origins.table, shared, shapes, enums: enumsOf(names) };

@@ -2,7 +2,7 @@
 //
 // That code has started, and may have given its empty array to anything. So its own objects stand for the carried ones.
 
-import { isDeclared, isObject, keyOf, words } from "./names.js";
+import { isDeclared, isObject, keyOf, words, wordsOf } from "./names.js";
 import { CannotCarry, describe, familyOf, fieldsOf, isView, kindOf, Packer, typeOf, whyNot } from "./packing.js";
 import { insideOf, namedIn, stepOfKey } from "./start.js";
 
@@ -51,6 +51,8 @@ export class Matching {
   /** @type {Map<unknown, number>} */
   #editedConstants = new Map();
   #holders = new Set();
+  /** By variable. @type {Map<string, Set<string>>} */
+  #words = new Map();
   /** @type {Map<number, Set<unknown>>} */
   #met = new Map();
   /** @type {Match[][]} */
@@ -207,8 +209,9 @@ export class Matching {
     const changes = this.changes.get(index) ?? this.changes.set(index, new Map()).get(index);
     const oldFields = this.#oldFields[kind];
     const [prototype, dataKeys] = [Object.getPrototypeOf(own), new Set(origin?.dataKeys)];
+    const spelled = this.#words.get(it.variable) ?? this.#words.set(it.variable, wordsOf(it.variable)).get(it.variable);
     // An imported file of JSON spells out all its keys.
-    const isSpelled = (/** @type {string} */ step) => isDeclared(prototype, step) || this.#names.all.get(it.variable)?.isData;
+    const isSpelled = (/** @type {string} */ step) => isDeclared(prototype, step, spelled) || this.#names.all.get(it.variable)?.isData;
     /** @type {(step: string, from: any) => void} */
     const change = (step, from) => {
       if (it.mayBeAnother && (from || theirs.has(step)) && !fieldsOf(prototype, this.#names)?.[step.slice(1)]) {
@@ -217,7 +220,7 @@ export class Matching {
       changes.set(step, from);
     };
     const unknown = [...ours.keys()].filter((step) => !theirs.has(step) && !(origin?.places ? step in atFirst : oldFields?.includes(step.slice(1))));
-    const added = unknown.filter((step) => isSpelled(step) || words.mentioned.has(keyOf(step)));
+    const added = unknown.filter((step) => isSpelled(step) || words.declared.has(keyOf(step)) || words.mentioned.has(keyOf(step)));
     for (const step of Object.keys(atFirst).filter((step) => !ours.has(step) && !dataKeys.has(step) && !fieldsOf(prototype, this.#names)?.[step.slice(1)])) {
       if (!theirs.has(step) && added.length > 0) throw new CannotCarry(`has had \`${it.path}${step}\` removed, which \`${it.path}${added[0]}\` may be in ${THEIRS}`);
       if (!theirs.has(step) || this.#origins[atFirst[step]].isSame) change(step, null);

@@ -23,15 +23,34 @@ export let servesState = false;
  */
 export const words = { declared: new Set(), mentioned: new Set(), assigned: new Set() };
 
+/** For each file, the JSON of what build/words.js has found to define its names, until that is needed. @type {string[]} */
+const definitions = [];
+/** @type {Map<string, [string[], string[]][]>} */
+const byName = new Map();
+
+/** The words of the text that gives a variable its value, and of all that this uses. Files are not told apart. @param {string} path */
+export function wordsOf(path) {
+  for (const [name, spelled, used] of definitions.splice(0).flatMap((it) => JSON.parse(it))) (byName.get(name) ?? byName.set(name, []).get(name)).push([spelled, used]);
+  const [names, found] = [new Set(path.split(".")), /** @type {Set<string>} */ (new Set())];
+  for (const name of names) {
+    for (const [spelled, used] of byName.get(name) ?? []) {
+      for (const word of spelled) found.add(word);
+      for (const other of used) names.add(other);
+    }
+  }
+  return found;
+}
+
 /** @param {string} step Such as `.name` or `["key"]`. */
 export const keyOf = (step) => (step[0] === "." ? step.slice(1) : String(JSON.parse(step)[0]));
 
-/** The properties of anything but a plain object are its class's. @param {unknown} prototype @param {string} step */
-export const isDeclared = (prototype, step) => (step[0] === "." && prototype !== null && prototype !== Object.prototype) || words.declared.has(keyOf(step));
+/** The properties of anything but a plain object are its class's. @param {unknown} prototype @param {string} step @param {Set<string>} own Its variable's words. */
+export const isDeclared = (prototype, step, own) => (step[0] === "." && prototype !== null && prototype !== Object.prototype) || (words.declared.has(keyOf(step)) && own.has(keyOf(step)));
 
-/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | string} declarations @param {Record<string, string[]>} spelled */
+/** @param {string} module @param {boolean} hasRoutes @param {Declaration[] | string} declarations @param {Record<string, any>} spelled */
 __driftwood.declare = (module, hasRoutes, declarations, spelled = {}) => {
-  for (const kind of Object.keys(spelled)) for (const word of spelled[kind]) words[kind].add(word);
+  for (const kind of Object.keys(words)) for (const word of spelled[kind] ?? []) words[kind].add(word);
+  definitions.push(spelled.definitions ?? "[]");
   modules.push([module, declarations]);
   servesState ||= hasRoutes;
 };
@@ -65,6 +84,9 @@ export const isWithin = (path, outer) => path === outer || path.startsWith(`${ou
 
 /** @type {(value: unknown) => boolean} */
 export const isObject = (value) => typeof value === "object" && value !== null;
+
+/** Whether it is a function that a library has made, on which a program may store things, as on Express's `app`. @param {Name} name */
+export const isLibrarysFunction = ({ kind, get, isMade, isGlobal }) => typeof get() === "function" && Boolean(isGlobal || (kind === "const" && !isMade));
 
 export class Names {
   /** @type {Map<string, Name>} */

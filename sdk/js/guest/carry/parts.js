@@ -1,8 +1,8 @@
 // Which variables and which of their parts hold state, and which list a dry run proposes for each.
 
-import { isFixed, isObject, isWithin } from "./names.js";
+import { isFixed, isLibrarysFunction, isObject, isWithin, words } from "./names.js";
 import { describe, kindOf, whyNot } from "./packing.js";
-import { canBeRead, Comparison, First, firstAt, firstOf, insideOf, isAsWritten, isOriginal, namedIn, UNKNOWN } from "./start.js";
+import { canBeRead, Comparison, First, firstAt, firstOf, insideOf, isAsWritten, isOriginal, namedIn, storedOnFunction, UNKNOWN } from "./start.js";
 import { isStateless } from "./stateless.js";
 
 /** @import { Names, Place } from "./names.js" */
@@ -16,18 +16,23 @@ export class Parts {
   #names;
   /** The objects that have been in one variable since the start. That answers for them. */
   named;
+  /** The same without the properties of libraries' functions. */
+  #inVariables;
 
   /** @param {Names} names */
   constructor(names) {
     this.#names = names;
-    this.named = namedIn(names);
+    this.#inVariables = namedIn(names);
+    const stored = [...names.all.values()].filter(isLibrarysFunction).flatMap(({ name, get }) => this.#storedOn(name, get()));
+    this.named = new Set([...this.#inVariables, ...stored.filter((it) => isObject(it.value) && isOriginal(it.first, it.value)).map((it) => it.value)]);
   }
 
   /** @param {{ name: string, variable: string, value: any }} place @returns {Part} */
   of({ name, variable, value }) {
     const { kind, written, statics } = this.#names.all.get(variable);
+    const hasProperties = kind === "code" || isLibrarysFunction(this.#names.all.get(variable));
     const steps = name.slice(variable.length).split(".").slice(1);
-    const key = kind === "code" ? steps.shift() : undefined;
+    const key = hasProperties ? steps.shift() : undefined;
     const first = key ? firstOf(`${variable}.${key}`, statics?.[key]?.written) : firstOf(variable, written);
     return { path: name, first: steps.reduce((it, step) => firstAt(it, `.${step}`), first), value };
   }
@@ -36,8 +41,8 @@ export class Parts {
   variables() {
     /** @type {Part[][]} */
     const [variables, constants] = [[], []];
-    for (const { name, kind, get, isMade, isLiteral, written, hidesState, isGlobal } of this.#names.all.values()) {
-      const value = get();
+    for (const variable of this.#names.all.values()) {
+      const [{ name, kind, isMade, isLiteral, written, hidesState }, value] = [variable, variable.get()];
       if (kind === "code") {
         if (hidesState) variables.push({ path: name, first: UNKNOWN, value });
         // A class's static fields, and a function's properties.
@@ -46,7 +51,9 @@ export class Parts {
           const isSame = this.#isSame(part, false) || (part.first === UNKNOWN && isObject(held) && isFixed(held, new Set()));
           if (typeof held !== "function") (isSame ? constants : variables).push(part);
         }
-      } else if (kind !== "module" && !(typeof value === "function" && (isGlobal || (kind === "const" && !isMade)))) {
+      } else if (isLibrarysFunction(variable)) {
+        variables.push(...this.#changedOn(name, value));
+      } else if (kind !== "module") {
         const part = this.of({ name, variable: name, value });
         const cannotChange = kind === "const" && !isMade && isFixed(value, new Set()) && !(value instanceof URL && part.first !== UNKNOWN);
         const isTooLarge = part.first instanceof First && part.first.isCut;
@@ -55,6 +62,18 @@ export class Parts {
       }
     }
     return { variables, constants };
+  }
+
+  /** @param {string} name @param {Function} value A library's. */
+  #storedOn(name, value) {
+    return storedOnFunction(value).map(([key, held]) => ({ path: `${name}.${key}`, first: firstOf(`${name}.${key}`), value: held }));
+  }
+
+  /** The functions in those are the library's, as its globals are. One that was made after the start is named as a whole. @param {string} name @param {Function} value @returns {Part[]} */
+  #changedOn(name, value) {
+    const stored = this.#storedOn(name, value);
+    if (firstOf(name) !== value) return stored.some((it) => isObject(it.value) || words.assigned.has(it.path.slice(name.length + 1))) ? [{ path: name, first: UNKNOWN, value }] : [];
+    return stored.filter((it) => !(this.#inVariables.has(it.value) ? isOriginal(it.first, it.value) : this.#isSame(it, true)));
   }
 
   /** @param {Part} part @param {boolean} hasOwnFunctions */

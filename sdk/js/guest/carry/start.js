@@ -2,9 +2,9 @@
 //
 // The start ends when the program first listens or connects, since until then nobody has told it anything.
 
-import { isDeclared, isObject, Names } from "./names.js";
+import { isDeclared, isLibrarysFunction, isObject, Names, words } from "./names.js";
 import { membersOf, typeOf } from "./packing.js";
-import { isStateless } from "./stateless.js";
+import { isStateless, noteKeys } from "./stateless.js";
 
 /**
  * What the new code is told of one place at the old code's start. Places and items refer to others by their indexes.
@@ -97,9 +97,20 @@ export function insideOf(value) {
 export const canBeRead = (value) =>
   ArrayBuffer.isView(value) ? value.byteLength <= BYTES_MAX : [Date, URL, RegExp].some((it) => value instanceof it) || isOpen(Object.getPrototypeOf(value));
 
+/**
+ * The properties of a library's function that may be the program's state. What is private or cannot be read is the library's, unless the project assigns it.
+ * @param {Function} value @returns {[string, any][]}
+ */
+export function storedOnFunction(value) {
+  const stored = membersOf(value).filter(([key, it]) => typeof key === "string" && it.enumerable && "value" in it && typeof it.value !== "function");
+  const all = stored.map(([key, it]) => /** @type {[string, any]} */ ([key, it.value]));
+  return all.filter(([key, held]) => words.assigned.has(key) || (!key.startsWith("_") && (!isObject(held) || canBeRead(held))));
+}
+
 /** @param {First} first @param {any} value @param {{ members: number, isCut?: boolean }} left @param {number} depth */
 function fill(first, value, left, depth) {
   try {
+    noteKeys(value);
     if (isStateless(value)) first.places = new Map();
     if (first.places || depth > DEPTH_MAX || !canBeRead(value)) return;
     if ((Array.isArray(value) ? value.length : value instanceof Map || value instanceof Set ? value.size : Object.keys(value).length) > left.members) {
@@ -129,11 +140,12 @@ __driftwood.noteStart = () => {
   firsts = new Map();
   /** @type {[string, any][]} */
   const found = [];
-  for (const { name, kind, get, isData } of new Names().all.values()) {
-    const value = get();
+  for (const variable of new Names().all.values()) {
+    const [{ name, kind, isData }, value] = [variable, variable.get()];
     if (isData) texts.set(name, jsonOf(value));
     // The bundler makes a `const` undefined until its declaration has run.
     if (kind === "let" || (kind === "const" && value !== undefined)) found.push([name, value]);
+    if (isLibrarysFunction(variable)) for (const [key, held] of storedOnFunction(value)) found.push([`${name}.${key}`, held]);
     if (kind !== "code" || typeof value !== "function") continue;
     for (const [key, property] of membersOf(value)) if (property.enumerable && typeof key === "string") found.push([`${name}.${key}`, property.value]);
   }
@@ -237,8 +249,8 @@ export class Origins {
     this.#pack = pack;
   }
 
-  /** @param {unknown} first @param {any} value @returns {number | undefined} */
-  add(first, value) {
+  /** @param {unknown} first @param {any} value @param {Set<string>} spelled The words of its variable. @returns {number | undefined} */
+  add(first, value, spelled) {
     if (first === UNKNOWN) return undefined;
     const isMoved = !isOriginal(first, value);
     if (!(first instanceof First)) return this.table.push({ type: typeOf(first, this.#names), isMoved, isSame: !isMoved }) - 1;
@@ -250,11 +262,11 @@ export class Origins {
     made.set(value, this.table.push(origin) - 1);
     if (!first.places) return made.get(value);
     const now = first.places.size > 0 && isObject(value) ? insideOf(value).places : new Map();
-    origin.places = Object.fromEntries([...first.places].map(([step, it]) => [step, this.add(it, now.has(step) ? now.get(step) : UNKNOWN)]));
-    origin.dataKeys = [...first.places.keys()].filter((it) => !isDeclared(first.prototype, it));
+    origin.places = Object.fromEntries([...first.places].map(([step, it]) => [step, this.add(it, now.has(step) ? now.get(step) : UNKNOWN, spelled)]));
+    origin.dataKeys = [...first.places.keys()].filter((it) => !isDeclared(first.prototype, it, spelled));
     if (Array.isArray(value) && first.prototype === Array.prototype && first.rest.some((it) => it instanceof First)) {
       const byFirst = new Map(value.filter(isObject).map((it) => [copies.get(it), it]));
-      origin.items = first.rest.map((it) => (it instanceof First && byFirst.has(it) ? [this.#pack(byFirst.get(it)), this.add(it, byFirst.get(it))] : null));
+      origin.items = first.rest.map((it) => (it instanceof First && byFirst.has(it) ? [this.#pack(byFirst.get(it)), this.add(it, byFirst.get(it), spelled)] : null));
     }
     return made.get(value);
   }

@@ -1,6 +1,6 @@
 // The kinds of object that are known to hold no state, so that the new code's own are as good.
 
-import { words } from "./names.js";
+import { isObject, words } from "./names.js";
 
 /** By the methods of their classes, since packages have their own for most. */
 const KINDS = {
@@ -19,25 +19,42 @@ const KINDS = {
   webSocketServer: ["handleUpgrade", "shouldHandle"],
 };
 
+/** The libraries of these give them all their public properties as they are made. */
+const HOLDERS = [KINDS.modelClient, KINDS.server, KINDS.webSocketServer];
+
 const SOCKETS_OWN = /^(_.*|binaryType|extensions|protocol|readyState|url)$/;
 const SETTINGS = /^(_.*|timeout|.*Timeout|max[A-Z].*)$/;
 
 /** @type {Map<object, boolean>} */
 const known = new Map([[null, false]]);
 
-/** A subclass of the project's may have added state, which is the caller's business. @param {unknown} value */
-export function isStateless(value) {
+/** The properties that each had at the start. @type {WeakMap<object, Set<string>>} */
+const firstKeys = new WeakMap();
+
+/** @param {unknown} value */
+function isOfKnownKind(value) {
   const prototype = typeof value === "object" && value !== null ? Object.getPrototypeOf(value) : null;
   if (!known.has(prototype)) known.set(prototype, Object.values(KINDS).some((methods) => methods.every((it) => it in prototype)));
-  return known.get(prototype) && storedOn(value).length === 0;
+  return known.get(prototype);
+}
+
+/** A subclass of the project's may have added state, which is the caller's business. @param {unknown} value */
+export const isStateless = (value) => isOfKnownKind(value) && storedOn(value).length === 0;
+
+/** A property that it gains from now on may have a name that the program has computed. @param {object} value */
+export function noteKeys(value) {
+  if (isOfKnownKind(value) && HOLDERS.some((methods) => methods.every((it) => it in value))) firstKeys.set(value, new Set(Object.keys(value)));
 }
 
 /** Programs often keep a user's state on the socket or the server. These are its names, also for a server's sockets. @param {any} value @returns {string[]} */
 export function storedOn(value) {
-  const isData = (/** @type {[string, unknown]} */ [key, it]) => !SOCKETS_OWN.test(key) && it !== null && !/^(function|boolean|undefined)$/.test(typeof it);
+  const isAssigned = (/** @type {string} */ key) => words.assigned.has(key) || firstKeys.get(value)?.has(key) === false;
+  const isData = (/** @type {[string, unknown]} */ [key, it]) => !SOCKETS_OWN.test(key) && it !== null && !/^(function|undefined)$/.test(typeof it) && (typeof it !== "boolean" || isAssigned(key));
   if (KINDS.webSocket.every((it) => it in value)) return Object.entries(value).filter(isData).map(([key]) => key);
   // A model's client has a `messages` of its own, and `words` does not say whose is assigned.
-  if (KINDS.modelClient.every((it) => it in value)) return [];
-  const assigned = Object.keys(value).filter((key) => words.assigned.has(key) && !SETTINGS.test(key) && isData([key, Object.getOwnPropertyDescriptor(value, key).value]));
+  const isClient = KINDS.modelClient.every((it) => it in value);
+  const isResource = (/** @type {unknown} */ it) => isClient && isObject(it) && ![null, Object.prototype, Array.prototype, Map.prototype, Set.prototype].includes(Object.getPrototypeOf(it));
+  const own = Object.keys(value).filter((key) => isAssigned(key) && !SETTINGS.test(key)).map((key) => /** @type {[string, unknown]} */ ([key, Object.getOwnPropertyDescriptor(value, key).value]));
+  const assigned = own.filter((it) => isData(it) && !isResource(it[1])).map(([key]) => key);
   return value.clients instanceof Set ? [...assigned, ...[...value.clients].flatMap(storedOn)] : assigned;
 }

@@ -405,6 +405,43 @@ def a_removed_key_does_not_come_back_from_a_file():
         stopped(409, ["`todo.pay`", "cannot tell"], code + "\ndef add(): todo['pay'] = 5", **options)
 
 
+def a_key_that_only_some_other_literal_has_is_no_declaration():
+    code = "import json\ntodo = json.loads('{}')\ndef bill(): return {'pay': 1}"
+    loaded = code.replace("{}", '{"pay": 5}')
+    stopped(409, ["`todo.pay`", "cannot tell"], code, loaded, keep=["todo"])
+    carried(loaded, code, keep=["todo"], check="assert todo == {'pay': 5}")
+
+    def files(key):
+        main = f"""
+            import state
+            from state import fresh as make
+            a, b, c = make(), dict(state.FIRST), {{}}
+            for key in ["{key}"]:
+                c[key] = 1
+        """
+        return {"main.py": main, "state.py": f"FIRST = dict({key}=1)\ndef fresh(): return FIRST.copy()"}
+
+    carried(files("old"), files("pay"), keep=["a", "b", "c"], check="assert a == b == c == {'pay': 1}")
+
+
+def what_the_project_stores_in_a_librarys_module_is_state():
+    code = "import json, string\nstring.title = 'chat'\ndef say():\n    json.said = [1]\n    string.title = 'busy'"
+    carried(code)
+    stopped(409, ["`json.said`", "`string.title`", "neither"], code, lives="say()")
+    carried(code, lives="say()", keep=["string.title"], drop=["json.said"], check="assert string.title == 'busy'")
+    code, lives = "import json\njson.said = []", "json.said.append(1)"
+    stopped(409, ["`json.said`"], code, lives=lives)
+    carried(code, lives=lives, keep=["json.said"], check="assert json.said == [1]")
+
+
+def a_dry_run_drops_no_server_that_has_been_given_data_in_any_other_way():
+    code = "import http.server\nserver = http.server.HTTPServer(('', 0), None, False)\n"
+    for store in ["setattr(server, 'history', [])", "setattr(server, 'a' + 'b', [])", "vars(server).update(history=[])"]:
+        found = proposal(code + store)
+        assert not found["drop"] and list(found["undecided"]) == ["server"], found
+    assert proposal(code + "def note(it, name): setattr(it, name, 1)")["drop"] == ["server"]
+
+
 def a_large_table_is_carried_without_its_removed_key():
     code = "stock = {f'sku{it}': 1 for it in range(6000)}"
     carried(code, lives="del stock['sku1']", keep=["stock"], check="assert len(stock) == 5999")

@@ -313,6 +313,57 @@ const TESTS = {
     await stopped(409, ["`todo.pay`", "cannot tell"], code, { ...options, check: "todo.pay = 5" });
   },
 
+  async "a key that only some other literal has is no declaration"() {
+    const code = "const todo = JSON.parse('{}'); const bill = () => ({ pay: 1 });";
+    const loaded = code.replace("{}", '{"pay": 5}');
+    await stopped(409, ["`todo.pay`", "cannot tell"], code, { next: loaded, keep: ["todo"] });
+    await carried(loaded, { next: code, keep: ["todo"], check: "assert.deepEqual(todo, { pay: 5 })" });
+    const files = (keys) => ({
+      "main.ts": `import { fresh as make } from "./state.ts"; import * as all from "./state.ts"; const a = make(), b = { ...all.FIRST }, c = {}; Object.assign(c, { ${keys} });`,
+      "state.ts": `export const FIRST = { ${keys} }; export const fresh = () => structuredClone(FIRST);`,
+    });
+    await carried(files("old: 1"), { next: files("pay: 2"), keep: ["a", "b", "c"], check: "assert.deepEqual([a, b, c], Array(3).fill({ pay: 2 }))" });
+  },
+
+  async "what is stored on a library's function is state"() {
+    const library = `class Message { #body; read() { return this.#body } }
+      export const express = () => {
+        const app = Object.assign(() => {}, { _events: {}, cache: {}, settings: { view() {} }, request: new Message(), listen() {} });
+        Object.defineProperty(app, "router", { enumerable: true, get: () => process.exit(1) });
+        return Object.assign(app, { locals: Object.assign(Object.create(null), { settings: app.settings }) });
+      };`;
+    const files = (more) => ({ "main.ts": `import { express } from "package"; const app = express(); ${more}`, "node_modules/package/index.js": library });
+    const [code, lives] = [files("app.locals.history = []; app.locals.title = 'chat';"), "app.locals.history.push(1); app._events.a = 1"];
+    await carried(code);
+    await stopped(409, ["`app.locals`", "neither"], code, { lives });
+    assert.deepEqual((await upgrade(code, { lives, is_dry_run: true })).proposal, { keep: ["app.locals.history"], drop: [], undecided: {} });
+    await carried(code, { lives, keep: ["app.locals.history"], check: "assert.deepEqual(app.locals.history, [1])" });
+    await carried(code, { lives, drop: ["app"] });
+    await stopped(409, ["`app.locals.title`"], code, { lives: "app.locals.title = ''", keep: ["app.locals.history"] });
+    await stopped(409, ["`app.settings`"], code, { lives: "app.settings['mode'] = 1" });
+    await stopped(409, ["`app.visits`"], code, { lives: "Object.assign(app, JSON.parse('{\"visits\": 1}'))" });
+    const aliased = files("const history = []; app.locals.history = app.history = history;");
+    await carried(aliased, { lives: "history.push(1)", keep: ["history"], check: "assert.deepEqual(app.locals.history, [1])" });
+    const late = { ...code, "main.ts": `__driftwood.noteStart(); ${code["main.ts"]}` };
+    await stopped(409, ["`app`", "neither"], late, { lives });
+    await carried(late, { lives, keep: ["app.locals.history"], drop: ["app"], check: "assert.deepEqual(app.locals.history, [1])" });
+  },
+
+  async "a dry run drops no server or client that has been given data in any other way"() {
+    const library = "export class Server { listen() {} getConnections() {} } export class Client { makeRequest() {} buildRequest() {} fetchWithTimeout() {} }";
+    for (const [kind, store, lives] of [
+      ["Server", "Object.assign(it, { history: [] })", "it.history.push(1)"],
+      ["Server", "it['history'] = []", "it.history.push(1)"],
+      ["Server", "it.isPaused = false", "it.isPaused = true"],
+      ["Server", "const name = 'history'", "it[name] = [1]"],
+      ["Client", "it.history = []", "it.history.push(1)"],
+    ]) {
+      const files = { "main.ts": `import { ${kind} } from "package"; const it: any = new ${kind}(); ${store};`, "node_modules/package/index.js": library };
+      const { keep, drop, undecided } = (await upgrade(files, { lives, is_dry_run: true })).proposal;
+      assert.ok(drop.length === 0 && keep.length + Object.keys(undecided).length === 1, store);
+    }
+  },
+
   async "a large table is carried without its removed key"() {
     const code = "const stock = new Map(Array.from({ length: 6000 }, (_, at) => [`sku${at}`, 1]));";
     await carried(code, { keep: ["stock"], lives: "stock.delete('sku1')", check: "assert.equal(stock.size, 5999)" });
@@ -333,7 +384,7 @@ const TESTS = {
     assert.deepEqual((await upgrade(files, { lives, is_dry_run: true })).proposal, { keep: ["server.history"], drop: [], undecided: {} });
     await carried(files, { lives, keep: ["server.history"], check: "assert.deepEqual(server.history, [1])" });
     const client = { "main.ts": `import { Client } from "package"; const client = new Client(); const clear = (it) => (it.messages = []);` };
-    client["node_modules/package/index.js"] = "export class Client { messages = {}; makeRequest() {} buildRequest() {} fetchWithTimeout() {} }";
+    client["node_modules/package/index.js"] = "class Messages {} export class Client { messages = new Messages(); makeRequest() {} buildRequest() {} fetchWithTimeout() {} }";
     assert.deepEqual((await upgrade(client, { is_dry_run: true })).proposal.drop, ["client"]);
   },
 

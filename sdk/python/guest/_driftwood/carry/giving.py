@@ -150,7 +150,7 @@ def _pack(
     packer.dump([(name, *it) for name, value in outer.items() for it in sharing.within(value, name, [])])
     for name, place in kept.items():
         shapes = [(cls, held, shape_of(cls)) for cls, held in instances[name].items()]
-        packer.dump((start.origin_of(place.first, place.value, {}), shapes))
+        packer.dump((start.origin_of(place.first, place.value, place.name, {}), shapes))
     return packer
 
 

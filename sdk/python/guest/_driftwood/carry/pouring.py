@@ -29,7 +29,7 @@ from .kinds import (
 )
 from .packing import Packer, WithoutFactory, describe
 from .rebuilding import CannotCarry
-from .spelling import is_declared, words
+from .spelling import is_declared, is_mentioned
 from .start import Origin
 
 THEIRS = "the code that takes it"
@@ -192,8 +192,8 @@ class Pouring:
                 raise CannotCarry(f"has {len(theirs)} items{it.where}, but {len(ours)} in {THEIRS}")
             return
         added = [step for step in ours if step not in theirs and step not in at_first]
-        doubtful = [step for step in added if not is_declared(type(own), step) and step[1] in words().mentioned]
-        added = [step for step in added if is_declared(type(own), step)] + doubtful
+        doubtful = [step for step in added if is_mentioned(step[1]) and not is_declared(type(own), step, it.variable)]
+        added = [step for step in added if is_declared(type(own), step, it.variable)] + doubtful
         for step, first in () if isinstance(own, tuple) else at_first.items():
             if origin and step in origin.data_keys:
                 continue
@@ -217,7 +217,7 @@ class Pouring:
             is_no_state = (
                 inner.origin and inner.origin.is_same and is_scalar(inner.carried) and not isinstance(own, tuple)
             )
-            if is_no_state and type(inner.carried) is not type(inner.own) and is_declared(type(own), step):
+            if is_no_state and type(inner.carried) is not type(inner.own) and is_declared(type(own), step, it.variable):
                 self._give_first(it, step, inner.own)
             else:
                 self.match(inner)

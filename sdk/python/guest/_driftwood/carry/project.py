@@ -96,6 +96,7 @@ class Project:
             if step not in held:
                 return place.name
             first = start.of_code(holder).get(step, start.at(place.first, (not is_key, step)))
+            first = start.in_library(holder, step) if type(holder) is types.ModuleType else first
             place = Place(f"{place.name}.{step}", variable, holder, step, held[step], first)
         return place
 
@@ -191,7 +192,21 @@ class Project:
                     # A table may be too large to have been copied.
                     is_table = name.isupper() and not self.is_unchanged(place.first, value)
                     add(place, is_scalar(value) or is_table and bool(is_as_written(text.initial.get(name), value)))
-        return variables, constants
+        return variables | self._stored_in_libraries(), constants
+
+    def _stored_in_libraries(self) -> dict[str, Place]:
+        """As by `openai.api_key = key`."""
+        found = {}
+        for module, text in self.sources.items():
+            for owner, name in text.attributes:
+                library = self.modules[module].get(owner)
+                is_library = type(library) is types.ModuleType and not any(own_namespaces([library]))
+                place = self.find(dotted(module, owner, name)) if is_library else None
+                if not isinstance(place, Place) or is_code(place.value) or is_stateless(place.value):
+                    continue
+                if id(place.value) not in self.named and not start.is_original(place.first, place.value):
+                    found[place.name] = place
+        return found
 
     def _assigned_from_outside(self) -> set[str]:
         """As by `state.count += 1`, where the module may have been imported under another name."""

@@ -74,7 +74,7 @@ class Source:
                     self.imported[it.asname or it.name] = level, module, it.name
             elif isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
                 self.loops.append((node.lineno, node.end_lineno or node.lineno))
-            for target in _targets(node):
+            for target in targets(node):
                 self._assign(target, node, scope, path, repeats or isinstance(node, ast.AugAssign))
             for part in ("body", "handlers", "cases", "orelse", "finalbody"):
                 self._read(getattr(node, part, ()), scope, repeats or isinstance(node, ast.While))
@@ -144,7 +144,7 @@ def _value_of(target: ast.AST, node: ast.AST) -> ast.expr | None:
     return None
 
 
-def _targets(node: ast.AST) -> Iterator[ast.AST]:
+def targets(node: ast.AST) -> Iterator[ast.AST]:
     items = [it.optional_vars for it in getattr(node, "items", ())]
     pending = [*getattr(node, "targets", ()), getattr(node, "target", None), *items]
     while pending:

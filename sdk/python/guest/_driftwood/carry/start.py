@@ -38,6 +38,8 @@ PLAIN = {type(None), bool, int, float, str, bytes}
 _modules_of_build = 0
 # By the id of a module's namespace, or of a class or function.
 _copies: dict[int, dict[str, Any]] | None = None
+# By id, what the names were bound to in each library's module that the project has a name for.
+_libraries: dict[int, dict[str, Any]] = {}
 
 
 class Origin(NamedTuple):
@@ -171,6 +173,8 @@ def note() -> None:
         for it in holders[id(namespace)].values():
             if issubclass(type(it), (type, types.FunctionType)) and it.__module__ == namespace.get("__name__"):
                 holders[id(it)] = dict(vars(it))
+            elif type(it) is types.ModuleType and id(it) not in _libraries and not any(own_namespaces([it])):
+                _libraries[id(it)] = dict(vars(it))
     copier, values = _Copier(has_addresses=True), []
     for holder, held in holders.items():
         names = [it for it in held if not (str(it).startswith("__") and it.endswith("__"))]
@@ -186,6 +190,12 @@ def of_module(namespace: dict[str, Any]) -> dict[str, Any]:
 
 def of_code(value: object) -> dict[str, Any]:
     return (_copies or {}).get(id(value), {}) if is_code(value) else {}
+
+
+def in_library(module: types.ModuleType, name: str) -> Any:
+    """Only what cannot change is known."""
+    value = _libraries.get(id(module), {}).get(name, UNKNOWN)
+    return value if _is_leaf(value) else UNKNOWN
 
 
 def at(first: Any, step: Step) -> Any:
@@ -234,26 +244,27 @@ def are_equal(one: object, other: object) -> bool:
     return Comparison(set()).is_same(copy(one), other)
 
 
-def origin_of(first: Any, value: object, made: dict[tuple[int, int], Origin]) -> Origin | None:
+def origin_of(first: Any, value: object, variable: str, made: dict[tuple[int, int], Origin]) -> Origin | None:
     if first is UNKNOWN:
         return None
     is_moved = not is_original(first, value)
     if type(first) is not First:
         inside = members(first)[0] if isinstance(first, tuple) else {}
-        places = {step: origin_of(it, UNKNOWN if is_moved else it, made) for step, it in inside.items()}
+        places = {step: origin_of(it, UNKNOWN if is_moved else it, variable, made) for step, it in inside.items()}
         return Origin(type_name(type(first)), is_moved, False, not is_moved, places or None, [])
     if (id(first), id(value)) in made:
         return made[id(first), id(value)]
     is_same = Comparison(set()).is_same(first, value)
     origin = Origin(type_name(first.type), is_moved, first.is_shared, is_same, None if first.places is None else {}, [])
-    origin = origin._replace(data_keys=frozenset(it for it in first.places or () if not is_declared(first.type, it)))
+    data_keys = [it for it in first.places or () if not is_declared(first.type, it, variable)]
+    origin = origin._replace(data_keys=frozenset(data_keys))
     made[id(first), id(value)] = origin
     now = members(value)[0] if first.places and is_open(value) and not is_code(value) else {}
     if first.places and origin.places is not None:
-        origin.places.update({step: origin_of(it, now.get(step, UNKNOWN), made) for step, it in first.places.items()})
+        origin.places.update({step: origin_of(it, now.get(step, UNKNOWN), variable, made) for step, it in first.places.items()})
     if isinstance(value, list) and issubclass(first.type, list) and any(type(it) is First for it in first.rest):
         by_address: dict[int | None, Any] = {id(it): it for it in contents(value)}
         for it in first.rest:
             item = by_address.get(it.address) if type(it) is First else None
-            origin.items.append((item, origin_of(it, item, made)) if is_original(it, item) else (None, None))
+            origin.items.append((item, origin_of(it, item, variable, made)) if is_original(it, item) else (None, None))
     return origin

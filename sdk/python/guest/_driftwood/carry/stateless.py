@@ -1,11 +1,13 @@
 """The kinds of object that are known to hold no state, so that the new code's own are as good."""
 
 import io
+import sys
 from collections.abc import Callable
 from typing import Any
 
 from .fields import fields_of
 from .kinds import attributes, is_code
+from .source import own_namespaces
 from .spelling import words
 
 Test = Callable[[Any], bool]
@@ -86,4 +88,10 @@ def _has_stored_data(value: object) -> bool:
     """As after `server.history = []`. What its class has by that name is a setting."""
     cls = type(value)
     added = [name for name, it in attributes(value).items() if not hasattr(cls, name) and not is_code(it)]
-    return any(name in words().assigned and name not in fields_of(cls) for name in added)
+    added = [it for it in added if it in words().assigned or not it.startswith("_") and _is_open_to_any(value)]
+    return any(name not in fields_of(cls) for name in added)
+
+
+def _is_open_to_any(value: object) -> bool:
+    namespaces = own_namespaces(list(sys.modules.values())) if words().open_to_any else ()
+    return any(it.get(name) is value for it in namespaces for name in words().open_to_any)
