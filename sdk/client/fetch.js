@@ -32,11 +32,25 @@ export function fetchWith(dial, brotli = browsersBrotli) {
     const request = new Request(input instanceof Request ? input : urls[0], init);
     // Node lets go of a request's own signal when the request is collected.
     const signal = init?.signal ?? (input instanceof Request ? input : request).signal;
-    const isStreamed = init?.body instanceof ReadableStream || Symbol.asyncIterator in Object(init?.body);
+    const isStreamed = init?.body instanceof ReadableStream || Symbol.asyncIterator in Object(init?.body) || (input instanceof Request && hasStream(request));
     /** @param {Connect} through */
     const send = (through) => followRedirects(through, urls, request, { signal, isStreamed }, (windowMs) => brotli(urls, windowMs, signal));
     return request.keepalive && globalThis.document ? outlivePage(request, connect, send) : send(connect);
   };
+}
+
+/** Nothing says what its body was made from, but the standard allows a stream only in some modes. @param {Request} request */
+function hasStream(request) {
+  if (!request.body) return false;
+  let probe = request.clone();
+  try {
+    probe = new Request(probe, { mode: "no-cors", method: "POST", cache: "default", integrity: "", redirect: "follow" });
+    return false;
+  } catch {
+    return true;
+  } finally {
+    probe.body.cancel().catch(() => {});
+  }
 }
 
 /**

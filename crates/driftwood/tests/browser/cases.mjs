@@ -62,6 +62,9 @@ export async function outcomes({ fetch, WebSocket }, url) {
   if (!globalThis.document) {
     const streamed = () => ({ method: "POST", body: new Blob(["hi"]).stream(), duplex: "half" });
     cases.streamedRedirect = () => text(saying("307 Moved\r\nLocation: /show"), streamed()).catch((error) => error.name);
+    const moved = (init) => text(new Request(saying("307 Moved\r\nLocation: /mirror"), init)).catch((error) => error.name);
+    cases.streamInRequestRedirect = () => moved(streamed());
+    cases.textInRequestRedirect = () => moved({ method: "PUT", body: "hi" });
   }
   if (globalThis.document) {
     const frame = document.body.appendChild(document.createElement("iframe")).contentWindow;
