@@ -1,5 +1,6 @@
 //! A model SDK's repeat of a call keeps its key, or is refused.
 
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_runtime::Input;
 
@@ -253,4 +254,42 @@ fn a_repeat_with_neither_a_name_nor_a_count_keeps_its_key() {
         let [first, second] = [1, 2].map(|serial| effect(guest, egress(ANCHOR, serial)).0);
         assert_eq!(first, second, "a known issue");
     });
+}
+
+#[test]
+fn a_repeat_that_an_operators_refusal_stops_is_in_doubt_if_an_earlier_try_was_sent() {
+    let guest = &mut ScriptedGuest::new();
+    time_out(guest, "model:80", &named(1, 0));
+    give_receipts(guest);
+    guest.program.deliver(Input::Hold(Hold::Held));
+    ask(guest, "model:80", &named(2, 0));
+    let refused =
+        guest.program.streams().into_iter().filter(|it| it.is_held).filter_map(|it| it.key);
+    guest.program.deliver(Input::Hold(Hold::Released { refused: refused.collect() }));
+    guest.run_until_idle();
+
+    assert_refused(guest, "model:80", &named(1, 1));
+    let another = ask(guest, "model:80", &named(3, 1));
+    assert!(guest.read(another).unwrap().contains("not-sent"));
+}
+
+#[test]
+fn a_repeat_that_is_over_the_programs_budget_is_in_doubt_if_an_earlier_try_was_sent() {
+    let guest = &mut ScriptedGuest::new();
+    time_out(guest, "model:80", &named(1, 0));
+    give_receipts(guest);
+    let (piece, mut room) = ("a".repeat(1 << 14), 2 * driftwood_http::REQUEST_BYTES_MAX - 10);
+    let head = format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", 60 << 20);
+    for _ in 0..3 {
+        let (fd, mut left) = (ask(guest, "model:80", &head), room.min(50 << 20) - head.len());
+        room -= left + head.len();
+        while left > 0 {
+            guest.write(fd, &piece[..left.min(piece.len())]).unwrap();
+            left = left.saturating_sub(piece.len());
+        }
+    }
+
+    assert_refused(guest, "model:80", &named(1, 1));
+    let another = ask(guest, "model:80", &named(2, 1));
+    assert!(guest.read(another).unwrap().contains("not-sent"));
 }

@@ -213,7 +213,7 @@ impl Net {
         };
         self.queued.remove(&socket);
         let before = connection.pipelined_requests();
-        connection.write(bytes, room)?;
+        connection.write(bytes, room, &self.streams, &self.keys)?;
         let taken =
             connection.refuse_beyond(before.saturating_add(room_for_requests), &mut self.streams);
         if self.streams.keeps_closed_requests() && !connection.rule().to.is_own_host() {

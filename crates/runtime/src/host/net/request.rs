@@ -50,6 +50,11 @@ impl Splitter {
         self.buffer.len()
     }
 
+    /// As much as a head may take of the request being written, if `bytes` came next.
+    pub fn start_with(&self, bytes: &[u8]) -> Vec<u8> {
+        self.buffer.iter().chain(bytes).take(driftwood_http::HEAD_BYTES_MAX).copied().collect()
+    }
+
     /// Whether the request being written waits for `100 Continue`. True only once.
     pub fn take_expectation(&mut self) -> bool {
         std::mem::take(&mut self.flags.expects_continue)

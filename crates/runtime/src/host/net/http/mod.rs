@@ -117,7 +117,13 @@ impl Connection {
     }
 
     /// Takes all of `bytes`, unless the program has `room` for fewer, which ends the connection.
-    pub fn write(&mut self, bytes: &[u8], room: usize) -> Result<(), Error> {
+    pub fn write(
+        &mut self,
+        bytes: &[u8],
+        room: usize,
+        streams: &Streams,
+        keys: &EffectKeys,
+    ) -> Result<(), Error> {
         match self.answer {
             Answer::Broken => return Err(Error::Reset),
             // The rest of a refused request is discarded without an error, so that the guest goes
@@ -132,7 +138,8 @@ impl Connection {
         }
         if bytes.len() > room {
             let reason = "this program has too many bytes of requests under way";
-            self.refuse(&Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason));
+            let outcome = self.outcome_of_refused(&self.splitter.start_with(bytes), streams, keys);
+            self.refuse(&Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason), outcome);
             return Ok(());
         }
         self.splitter.push(bytes);
@@ -146,7 +153,7 @@ impl Connection {
                     self.waiting_bytes += request.bytes.len() + REQUEST_OVERHEAD_BYTES;
                     self.waiting.push_back(request);
                 }
-                Err(notice) => self.refuse(&notice),
+                Err(notice) => self.refuse(&notice, Outcome::NotSent),
             }
         }
         Ok(())
@@ -511,7 +518,8 @@ impl Connection {
         }
         if keys.repeats.is_refused(&request.bytes, &self.rule) {
             let notice = Notice::new(StatusCode::FORBIDDEN, "an operator has refused this request");
-            return Some(Answer::local(&notice, Outcome::NotSent, &request));
+            let outcome = self.outcome_of_refused(&request.bytes, streams, keys);
+            return Some(Answer::local(&notice, outcome, &request));
         }
         self.sdk_try = Try::of(&request.bytes, &self.rule, keys.interface);
         match self.sdk_try.as_mut().and_then(|it| keys.repeats.take_earlier(it)) {
@@ -650,9 +658,18 @@ impl Connection {
         Answer::in_doubt(&reason, &effect.request, keys)
     }
 
-    fn refuse(&mut self, notice: &Notice) {
+    fn refuse(&mut self, notice: &Notice, outcome: Outcome) {
         self.shut_write();
-        self.refusal = Some(notice.to_guest(Outcome::NotSent, true).into());
+        self.refusal = Some(notice.to_guest(outcome, true).into());
+    }
+
+    /// The guest hears only of its SDK's last try, and takes that for the outcome of the call. Journals from before
+    /// the record `AccountForRequests` spoke of the one request.
+    fn outcome_of_refused(&self, start: &[u8], streams: &Streams, keys: &EffectKeys) -> Outcome {
+        match streams.accounts_for_requests() && keys.repeats.follows_effect(start, &self.rule) {
+            true => Outcome::Unknown(doubt(keys.interface)),
+            false => Outcome::NotSent,
+        }
     }
 }
 

@@ -77,6 +77,11 @@ impl Repeats {
         }
     }
 
+    /// Whether the request that begins with `start` repeats a try that may have been carried out.
+    pub fn follows_effect(&self, start: &[u8], rule: &EgressRule) -> bool {
+        named::Try::of(start, rule).is_some_and(|it| self.named.follows_effect(it))
+    }
+
     pub fn add(&mut self, of: Try, fate: Fate) {
         match of {
             Try::Guessed(of) => self.guessed.add(of, fate),

@@ -67,6 +67,17 @@ impl Try {
 }
 
 impl Calls {
+    /// Whether `new` repeats a try that may have been carried out.
+    pub fn follows_effect(&self, new: Try) -> bool {
+        let taken = self.taken.iter().map(|it| (it, &Fate::Taken));
+        let mut all = taken.chain(self.failed.iter().map(|(it, fate)| (it, fate)));
+        match all.find(|it| it.0.name == new.name) {
+            _ if new.number == 0 => false,
+            Some((earlier, fate)) => earlier.is_spent || !matches!(fate, Fate::Declined),
+            None => !matches!(new.name, Name::Given(call) if call > self.forgotten),
+        }
+    }
+
     pub fn take_earlier(&mut self, new: &mut Try) -> Option<Fate> {
         let Some((earlier, fate)) = self.remove(new.name) else {
             // The call that was forgotten may still be under way, or backing off.
