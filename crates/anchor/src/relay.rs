@@ -21,8 +21,8 @@ use crate::session::{Session, Shutdown};
 use crate::switchboard::Stream;
 use crate::wire::Wire;
 
-/// How long a new user waits for a program that has not attached. Once the connection has been
-/// announced to the program, there is no timeout.
+/// How long a new user who can resume, or who has closed its side, waits for a program that has not attached. Any
+/// other waits out an outage, and so does every connection that has been announced to its program.
 pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
 /// A user who has closed its side has most likely gone. It is let in only if there is room at once.
 const HUNG_UP_WAIT_MAX: Duration = Duration::from_millis(200);
@@ -337,7 +337,7 @@ fn limit(
         _ if session.checks_silence() && !stream.is_orphaned() => Limit::Silence,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,
-        _ if !stream.is_announced() => Limit::Attach,
+        _ if !stream.is_announced() && (!reading || session.is_tunnel()) => Limit::Attach,
         _ => Limit::None,
     }
 }

@@ -222,3 +222,16 @@ proptest! {
         }
     }
 }
+
+/// The key is one that another program's anchor has added to a call of this program's URL.
+#[test]
+#[should_panic = "a known issue"]
+fn expected_failure_two_calls_that_forward_their_callers_key_do_not_share_it() {
+    let key_of = |path| {
+        let written =
+            format!("POST {path} HTTP/1.1\r\nIdempotency-Key: uid-0123456789abcdef-7\r\n\r\n");
+        let sent = prepare(BEARER, [written.as_bytes()]).unwrap();
+        sent.lines().find(|it| it.starts_with("Idempotency-Key")).unwrap().to_owned()
+    };
+    assert_ne!(key_of("/pay/rent"), key_of("/pay/tax"), "a known issue");
+}

@@ -145,3 +145,11 @@ async fn a_user_waits_for_the_retry_of_a_program_that_had_dismissed_its_users() 
     executor.resume(rig.link().await).await;
     assert!(timeout(Duration::from_secs(60), executor.accept()).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_user_waits_for_a_program_that_no_executor_has_for_as_long_as_the_outage_lasts() {
+    let rig = Rig::on_pipes().await;
+    let mut user = rig.user(POST).await;
+    assert!(timeout(Duration::from_secs(600), user.read_head()).await.is_err());
+    rig.executor().await.accept().await;
+}
