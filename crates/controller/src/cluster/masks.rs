@@ -1,7 +1,9 @@
 //! Which secrets a program's traces must not show.
 
-use driftwood_protocol::ProgramId;
+use std::collections::BTreeSet;
+
 use driftwood_protocol::former_secrets::Fingerprint;
+use driftwood_protocol::{EgressRule, ProgramId, Spec};
 
 use super::Cluster;
 use super::apps::Apps;
@@ -10,7 +12,7 @@ use super::secrets::ClusterSecrets;
 use crate::masking::{Mask, fingerprints};
 use crate::view::Refusal;
 
-/// All that anchors may have sent for a program, or for one whose memory it has.
+/// All that anchors may have sent for a program, for one whose memory it has, or for its descendants.
 pub struct Hidden {
     values: Vec<String>,
     former: Vec<Fingerprint>,
@@ -38,17 +40,37 @@ impl Cluster {
             .chain(program.record.belongs_to())
             .chain([id])
             .filter_map(|it| self.accesses.wanted().get(&it));
-        let (app, own) = (&program.spec.app, Vec::from_iter(own));
+        let mut own = Vec::from_iter(own);
+        let former =
+            self.secrets.former_of(&program.spec.app).chain(own.iter().map(|it| &it.former));
+        let forgotten_until_ms = former.filter_map(|it| it.forgotten_until_ms).max();
+        // A child may pass on what a server has said to it.
+        let descendants = self.families.subtree(program.record.belongs_to().unwrap_or(id));
+        own.extend(descendants[1..].iter().filter_map(|it| self.accesses.wanted().get(it)));
+        let apps = self.apps_of_descendants(&program.spec);
         let shared = self.secrets.record().values.values();
-        let shared = shared.filter(|it| it.binding.apps.contains(app));
+        let shared = shared.filter(|it| apps.iter().any(|app| it.binding.apps.contains(app)));
         let values = shared.chain(own.iter().flat_map(|it| it.secrets.values()));
-        let former = self.secrets.former_of(app).chain(own.iter().map(|it| &it.former));
-        let former = Vec::from_iter(former);
+        let former = apps.iter().flat_map(|it| self.secrets.former_of(it));
+        let former = former.chain(own.iter().map(|it| &it.former));
         Ok(Hidden {
             values: values.map(|it| it.value.0.clone()).collect(),
-            former: former.iter().flat_map(|it| &it.kept).map(|it| it.0).collect(),
-            forgotten_until_ms: former.iter().filter_map(|it| it.forgotten_until_ms).max(),
+            former: former.flat_map(|it| &it.kept).map(|it| it.0).collect(),
+            forgotten_until_ms,
         })
+    }
+
+    /// Its own, and all in which rules let it or its children start children. Those may have been removed since.
+    fn apps_of_descendants(&self, spec: &Spec) -> BTreeSet<String> {
+        let named_by = |rules: &[EgressRule]| {
+            Vec::from_iter(rules.iter().filter_map(|it| it.to.app()).map(String::from))
+        };
+        let (mut apps, mut pending) = (BTreeSet::from([spec.app.clone()]), named_by(&spec.egress));
+        while let Some(app) = pending.pop() {
+            let deployed = self.apps.deployed().get(&app).filter(|_| apps.insert(app.clone()));
+            pending.extend(deployed.into_iter().flat_map(|it| named_by(&it.manifest.egress)));
+        }
+        apps
     }
 
     /// Sets or removes the shared secret of this `name`.

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use memchr::memmem;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{ESCAPES_MAX, SECRET_BYTES_MIN, Spans};
+use super::{COMPRESSED, ESCAPES_MAX, SECRET_BYTES_MIN, Spans};
 
 /// Keeps apart what does not belong together. No secret has it.
 const BREAK: u8 = 1;
@@ -17,6 +17,8 @@ const NAME_BYTES_MAX: usize = 32;
 /// A chunk's size and its extensions.
 const CHUNK_LINE_BYTES_MAX: usize = 80;
 const SIZE_DIGITS_MAX: usize = 6;
+/// No shorter run of digits is taken for a compressed file, so that few ids are.
+const FILE_DIGITS_MIN: usize = 32;
 const ENTITIES: [(&str, char); 9] = [
     ("amp;", '&'),
     ("lt;", '<'),
@@ -126,16 +128,34 @@ fn chunks(bytes: &[u8], mut give: impl FnMut(u8, Range<usize>)) {
     }
 }
 
-/// Joins the strings of each name, and the data of all events.
+/// Joins the strings of each name, and the data of all events. If the events are of several kinds, or belong to
+/// several of a model's choices, it also joins those of each by themselves.
 fn events(bytes: &[u8], mut give: impl FnMut(u8, Range<usize>)) {
     // A transcript is far shorter than 4 GiB, and may have millions of these.
     let narrow = |at: usize| u32::try_from(at).unwrap_or(u32::MAX);
     let (mut pieces, mut line_end, mut string_end) = (Vec::new(), 0, 0);
+    // Where each line of data begins, and its strand.
+    let (mut strands, mut kind) = (Vec::new(), 0);
     for colon in memchr::memchr_iter(b':', bytes) {
         let start = colon + 1 + usize::from(bytes.get(colon + 1) == Some(&b' '));
-        if colon >= line_end && bytes[..colon].ends_with(b"data") {
+        let is_field = |name: &[u8]| colon >= line_end && bytes[..colon].ends_with(name);
+        let (is_data, is_kind) =
+            (is_field(b"data"), is_field(b"\nevent") || bytes[..colon] == *b"event");
+        if is_data || is_kind {
             line_end = memchr::memchr(b'\n', &bytes[start..]).map_or(bytes.len(), |it| start + it);
-            pieces.push((0, narrow(start), narrow(line_end)));
+            let line = &bytes[start..line_end];
+            if is_data {
+                pieces.push((0, narrow(start), narrow(line_end)));
+                strands.push((narrow(start), xxh3_64_with_seed(index_in(line), kind)));
+            }
+            let ends_event = matches!(bytes.get(line_end + 1), Some(b'\r' | b'\n'));
+            kind = if ends_event {
+                0
+            } else if is_kind {
+                xxh3_64(line)
+            } else {
+                kind
+            };
         }
         if colon >= string_end && bytes.get(start) == Some(&b'"') {
             let before = bytes[..colon].strip_suffix(b"\"").unwrap_or(&bytes[..colon]);
@@ -146,12 +166,30 @@ fn events(bytes: &[u8], mut give: impl FnMut(u8, Range<usize>)) {
             pieces.push((name, narrow(start + 1), narrow(string_end)));
         }
     }
-    pieces.sort_unstable();
-    for same in pieces.chunk_by(|one, next| one.0 == next.0).filter(|it| it.len() > 1) {
-        let all = same.iter().flat_map(|&(_, start, end)| start as usize..end as usize);
-        all.for_each(|at| give(bytes[at], at..at + 1));
-        give(BREAK, 0..0);
+    let mut join = |pieces: &mut [(u32, u32, u32)]| {
+        pieces.sort_unstable();
+        for same in pieces.chunk_by(|one, next| one.0 == next.0).filter(|it| it.len() > 1) {
+            let all = same.iter().flat_map(|&(_, start, end)| start as usize..end as usize);
+            all.for_each(|at| give(bytes[at], at..at + 1));
+            give(BREAK, 0..0);
+        }
+    };
+    join(&mut pieces);
+    if strands.windows(2).any(|it| it[0].1 != it[1].1) {
+        for (name, start, _) in &mut pieces {
+            let strand = strands[..strands.partition_point(|it| it.0 <= *start)].last();
+            *name ^= strand.map_or(0, |it| (it.1 >> 32) as u32);
+        }
+        join(&mut pieces);
     }
+}
+
+/// The first number in a line of JSON whose name ends in `index`.
+fn index_in(line: &[u8]) -> &[u8] {
+    const NAME: &[u8] = b"index\":";
+    let rest =
+        memmem::find(line, NAME).map_or(&[][..], |at| line[at + NAME.len()..].trim_ascii_start());
+    &rest[..rest.iter().take_while(|it| it.is_ascii_digit()).count()]
 }
 
 fn end_of_string(bytes: &[u8], mut at: usize) -> usize {
@@ -239,6 +277,26 @@ fn base64_digit(byte: u8) -> Option<u8> {
 
 fn hex_digit(byte: u8) -> Option<u8> {
     char::from(byte).to_digit(16)?.try_into().ok()
+}
+
+/// The runs of Base64 that are compressed files, of which nothing says what they hold.
+pub fn compressed_files(bytes: &[u8]) -> Spans {
+    let (mut spans, mut start) = (Spans::new(), 0);
+    for run in bytes.split(|it| base64_digit(*it).is_none() && !matches!(it, b'\r' | b'\n' | b'\\'))
+    {
+        // A file begins its run or a line of that.
+        let lines = memchr::memchr_iter(b'\n', run).map(|at| at + 1);
+        let is_file = |at: &usize| {
+            let head = run.get(*at..at + FILE_DIGITS_MIN).filter(|it| !it.contains(&b'\n'));
+            let head = head.map(|it| Encoding::Base64(0).decode(it)).unwrap_or_default();
+            COMPRESSED.iter().any(|it| head.starts_with(it))
+        };
+        spans.extend(
+            std::iter::once(0).chain(lines).find(is_file).map(|at| start + at..start + run.len()),
+        );
+        start += run.len() + 1;
+    }
+    spans
 }
 
 /// Decodes each run of digits that could hold a secret. A run goes on over line breaks and backslashes.

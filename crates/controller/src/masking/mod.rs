@@ -38,6 +38,21 @@ const HEADERS: [&str; 7] = [
     "x-goog-api-key",
 ];
 
+/// How files of gzip, Zstandard, zip, bzip2, xz, LZ4 and 7-Zip begin, and zlib's streams.
+pub const COMPRESSED: [&[u8]; 11] = [
+    b"\x1f\x8b",
+    b"\x28\xb5\x2f\xfd",
+    b"PK\x03\x04",
+    b"BZh",
+    b"\xfd7zXZ",
+    b"\x04\x22\x4d\x18",
+    b"7z\xbc\xaf",
+    b"\x78\x01",
+    b"\x78\x5e",
+    b"\x78\x9c",
+    b"\x78\xda",
+];
+
 /// Ranges of bytes.
 type Spans = Vec<Range<usize>>;
 
@@ -142,6 +157,7 @@ impl Mask {
         } else if depth.may_be_digits {
             let inner = Depth { escapes: 2, may_be_digits: false, ..inner };
             Encoding::DIGITS.into_iter().for_each(|it| look(it, inner));
+            spans.extend(encodings::compressed_files(bytes));
         }
         spans
     }

@@ -35,11 +35,40 @@ fn what_is_masked_does_not_tell_a_right_guess_at_a_part_from_a_wrong_one() {
     }
 }
 
+#[test]
+fn a_secret_is_masked_though_other_choices_or_other_events_come_between_its_pieces() {
+    let mask = mask_of(&["sk-QWERTYUIOP"]);
+    let choices = |piece| {
+        let event = |index, text| {
+            format!("data: {{\"choices\":[{{\"index\":{index},\"content\":\"{text}\"}}]}}\n\n")
+        };
+        event(0, piece) + &event(1, "other")
+    };
+    let named = |piece| format!("event: text\ndata: {piece}\n\nevent: ping\ndata: other\n\n");
+    let unnamed = |piece| format!("data: {piece}\r\n\r\nevent: ping\r\ndata: other\r\n\r\n");
+    for stream in [choices as fn(&'static str) -> String, named, unnamed] {
+        let shown = mask.text(&["sk-QW", "ERTY", "UIOP"].map(stream).concat(), WHOLE);
+        assert!(!shown.contains("ERTY") && shown.matches("other").count() == 3, "{shown}");
+    }
+}
+
+#[test]
+fn a_compressed_file_in_base64_is_masked_as_a_whole_and_no_other_file_is() {
+    let file = |start: &[u8]| BASE64_STANDARD.encode([start, &[0xfb; 90]].concat());
+    let (gzip, image, mask) = (file(b"\x1f\x8b\x08"), file(b"\x89PNG"), mask_of(&["sk-12345"]));
+    assert_eq!(
+        mask.text(&format!("[\"{gzip}\", \"{image}\"]"), WHOLE),
+        format!("[\"[masked]\", \"{image}\"]")
+    );
+    assert_eq!(mask.text(&format!("here\\n{gzip}."), WHOLE), "here\\n[masked].");
+    assert_eq!(mask_of(&[]).text(&gzip, WHOLE), gzip);
+}
+
 /// This would take hours if each were read to its end from each of its beginnings.
 #[test]
 fn text_that_keeps_beginning_something_is_read_once() {
     let mask = mask_of(&[&"a".repeat(20_000), "sk-12345"]);
-    for unit in ["dwt_", "a", "data:", "\":\"\\", "&#", "\r\n0;", "%25"] {
+    for unit in ["dwt_", "a", "a\n", "data:", "\nevent:", "\":\"\\", "&#", "\r\n0;", "%25"] {
         mask.body(unit.repeat(1 << 19).as_bytes(), Cut { at_start: true, at_end: true });
     }
 }

@@ -8,24 +8,10 @@ use driftwood_protocol::trace::{
 };
 
 use crate::api::logs::TIME_MS_MAX;
-use crate::masking::{Mask, without_credentials};
+use crate::masking::{COMPRESSED, Mask, without_credentials};
 use crate::view::{Bodies, CallView, MessageView, MissingTurns, Said, Text, TracedTurn, TurnList};
 
 const WITHHELD: &[u8] = b"[withheld: it cannot be decoded, and so cannot be checked for secrets]";
-/// How files of gzip, Zstandard, zip, bzip2, xz, LZ4 and 7-Zip begin, and zlib's streams.
-const COMPRESSED: [&[u8]; 11] = [
-    b"\x1f\x8b",
-    b"\x28\xb5\x2f\xfd",
-    b"PK\x03\x04",
-    b"BZh",
-    b"\xfd7zXZ",
-    b"\x04\x22\x4d\x18",
-    b"7z\xbc\xaf",
-    b"\x78\x01",
-    b"\x78\x5e",
-    b"\x78\x9c",
-    b"\x78\xda",
-];
 
 pub fn list(Listing { turns, gaps, has_more }: Listing, mask: &Mask) -> TurnList {
     let missing = gaps.into_iter().map(|Gap { first, last, why }| MissingTurns {

@@ -304,6 +304,23 @@ fn descendants_follow_the_nearest_ancestor_that_has_a_secret_of_its_own() {
 }
 
 #[test]
+fn a_parents_trace_masks_the_secrets_of_its_descendants_and_not_the_reverse() {
+    let mut family = Family::new();
+    family.ask("p", "PUT b/k");
+    family.ask("p.k", "PUT a/g");
+    family.ask("p", "PUT b/other");
+    family.set_secret("p.k", "the-childs");
+    family.set_secret("p.k.g", "an-old-one");
+    family.set_secret("p.k.g", "grandchilds");
+    let shown = |name| {
+        let hidden = family.world.cluster.hidden_from(family.world.incarnation(name).program);
+        hidden.unwrap().mask().text("the-childs an-old-one grandchilds", <_>::default())
+    };
+    assert_eq!(shown("p"), "[masked] [masked] [masked]");
+    assert_eq!(shown("p.other"), "the-childs an-old-one grandchilds");
+}
+
+#[test]
 fn neither_forks_nor_orphans_nor_their_children_fall_back_on_the_clusters_secret() {
     let mut family = Family::new();
     family.set_secret("p", "alice");
