@@ -70,7 +70,8 @@ pub enum Mail {
     Upgrade(Arc<Spec>, Terms, Option<Bequest>),
     /// No leader would save the upgrade, unless it is ordered again.
     WithdrawUpgrade,
-    Release,
+    /// See `Order::Release`.
+    Release(driftwood_protocol::Position),
     /// Get ready to be a long sleeper, and say when that is so.
     Offer,
     /// Become one, if it still sleeps on this checkpoint.

@@ -196,8 +196,9 @@ pub enum Order {
     Saved(Incarnation, History),
     /// The metadata store now holds this. Answered by `AccessKnown`.
     Permit(Incarnation, Permit),
-    /// Stop at a record boundary and report `Released`.
-    Release(Incarnation),
+    /// Stop at a record boundary and report `Released`. Nobody has read its log from this position on, so an owner
+    /// that has the program in memory does, and reports `NotReleased` if the journal has lost any of that.
+    Release(Incarnation, Position),
     /// After `Storable`: report `PutAway`, if it sleeps on this checkpoint and has just read that back.
     PutAway(Incarnation, Checkpoint),
     /// Like `ReadConsole`, from a long sleeper's checkpoint.
@@ -431,6 +432,8 @@ pub enum Report {
     AccessKnown(Incarnation, AccessVersion),
     /// The upgrade to the spec with this `uid` is off, and the old code goes on.
     NotUpgraded(Incarnation, String, NotUpgraded),
+    /// The answer to `Release` if no next owner could replay the program's last entries. It runs on.
+    NotReleased(Incarnation),
     /// The program was [busy](NotUpgraded::Busy), and has finished a turn since. Sent once.
     TurnEnded(ProgramId),
     /// The answer to `Locate`: whatever any peer has seen by now was caused by entries of its log

@@ -80,7 +80,13 @@ impl SimulatedBookie {
 
     /// Flips a bit in every entry, without the bookie's knowing.
     pub fn corrupt(&self) {
-        for entry in self.host.lock().disk.entries_mut() {
+        self.corrupt_from(0);
+    }
+
+    /// The same for every ledger's entries from the number `first` on.
+    pub fn corrupt_from(&self, first: u64) {
+        let is_chosen = |it: &&mut bytes::Bytes| bytes::Buf::get_u64(&mut it.slice(8..)) >= first;
+        for entry in self.host.lock().disk.entries_mut().filter(is_chosen) {
             let mut bytes = entry.to_vec();
             bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
             *entry = bytes.into();

@@ -131,6 +131,9 @@ impl Cluster {
             {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
+            Report::NotReleased(incarnation) if self.fleet.is_current(boot, incarnation) => {
+                self.handle_not_released(boot, incarnation.program);
+            }
             Report::TurnEnded(id) => self.handle_turn_ended(id),
             Report::LookUp(anchor, number, it) => {
                 self.handle_lookup(Asker::Through(boot, anchor), number, it)
@@ -145,6 +148,7 @@ impl Cluster {
             Report::Reviewed(question, answer) => self.handle_reviewed(question, answer),
             Report::Status(..)
             | Report::NotUpgraded(..)
+            | Report::NotReleased(_)
             | Report::Checkpointed { .. }
             | Report::Adopted(..)
             | Report::WroteNothing(_)
@@ -250,7 +254,7 @@ impl Cluster {
             let (id, Some(saved)) = (&program.spec.id, &program.saved) else { continue };
             assignments.push(self.assignment(program, saved));
             if self.has_ordered_release(program) {
-                orders.push(Order::Release(saved.incarnation(*id)));
+                orders.push(self.release_order(program, saved.incarnation(*id)));
             } else if saved.stopping {
                 orders.push(Order::Stop(saved.incarnation(*id)));
                 orders.extend(

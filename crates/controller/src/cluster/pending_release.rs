@@ -23,6 +23,9 @@ const PATIENCE_BYTES_PER_S: u64 = 128 << 20;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 const GIVE_UP_BYTES_PER_S: u64 = 4 << 20;
 
+pub const LACKS_RECORDS: &str =
+    "part of its journal cannot be read, until its next checkpoint replaces that";
+
 pub struct PendingRelease {
     pub epoch: Epoch,
     /// One that must land first, to show that the next owner could be saved.
@@ -158,9 +161,7 @@ impl PendingRelease {
         } else if is_exhausted || now >= self.give_up_at {
             Step::Refuse(match () {
                 () if is_damaged => "its checkpoint is damaged, and is being replaced",
-                () if self.lacks_records => {
-                    "part of its journal cannot be read, until its next checkpoint replaces that"
-                }
+                () if self.lacks_records => LACKS_RECORDS,
                 () if !is_named => "the metadata store has not confirmed its checkpoint",
                 () => "no copy of its checkpoint can be read just now",
             })

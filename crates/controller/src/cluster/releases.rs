@@ -3,19 +3,43 @@
 //! A running program's memory may be its last good copy, so the order waits for [proof](super::pending_release)
 //! that it is not. Without one, the release is called off and the program runs on.
 
-use driftwood_protocol::ProgramId;
 use driftwood_protocol::audit::{Condition, Findings};
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::{Boot, ProgramId};
 
 use super::Cluster;
 use super::fleet::{Activity, PlacementFailure, Program};
-use super::pending_release::{PendingRelease, Step};
+use super::pending_release::{LACKS_RECORDS, PendingRelease, Step};
 use crate::view::Ending;
 
 impl Cluster {
     /// The first reason stands.
     pub(super) fn order_release(&mut self, id: ProgramId, why: Ending) {
+        if self.fleet.program(id).is_some_and(|it| it.releasing.is_none()) {
+            self.note_reading_of_log(id);
+        }
         self.release_once_proved(id, why, true);
+    }
+
+    /// Somebody is about to read the program's log, as far as that is known to be durable.
+    pub(super) fn note_reading_of_log(&mut self, id: ProgramId) {
+        let owner = self.fleet.program(id).and_then(|it| self.fleet.owner_of(it));
+        let durable = owner.map(|it| it.vitals.durable).unwrap_or_default();
+        self.fleet.change(id, |program| program.read_until = durable);
+    }
+
+    /// The owner reads the rest of what the next one will need.
+    pub(super) fn release_order(&self, program: &Program, incarnation: Incarnation) -> Order {
+        let watermark = self.fleet.owner_of(program).map(|it| it.vitals.watermarks.latest);
+        let needed_from =
+            program.record.history.latest.open_span().map(|it| it.from).max(watermark);
+        Order::Release(incarnation, program.read_until.max(needed_from.unwrap_or_default()))
+    }
+
+    pub(super) fn handle_not_released(&mut self, owner: Boot, id: ProgramId) {
+        if self.fleet.program(id).is_some_and(|it| self.has_ordered_release(it)) {
+            self.refuse_release(id, owner, LACKS_RECORDS);
+        }
     }
 
     /// The same for a program whose replica has replayed the journal, and so has proved that.
@@ -35,7 +59,7 @@ impl Cluster {
         self.advance_release(id);
     }
 
-    /// Whether its owner has been sent `Release`, which cannot be taken back.
+    /// Whether its owner has been sent `Release`, which only the owner can call off.
     pub(super) fn has_ordered_release(&self, program: &Program) -> bool {
         program.releasing.is_some() && !self.pending_releases.contains_key(&program.id())
     }
@@ -85,12 +109,10 @@ impl Cluster {
             }
         };
         match step {
-            Step::Proved => return self.order(owner, Order::Release(program.incarnation())),
-            Step::Refuse(why) => {
-                let text = format!("its memory may be its last good copy, since {why}");
-                return self
-                    .refuse_release(id, PlacementFailure { at: self.now, executor: owner, text });
+            Step::Proved => {
+                return self.order(owner, self.release_order(program, program.incarnation()));
             }
+            Step::Refuse(why) => return self.refuse_release(id, owner, why),
             Step::Ask(executor, check) => self.order(executor, Order::Check(check)),
             Step::Wait => {}
         }
@@ -98,7 +120,9 @@ impl Cluster {
     }
 
     /// Without its replica, the program can be given the checkpoint that replaces a damaged one.
-    fn refuse_release(&mut self, id: ProgramId, failure: PlacementFailure) {
+    fn refuse_release(&mut self, id: ProgramId, owner: Boot, why: &str) {
+        let text = format!("its memory may be its last good copy, since {why}");
+        let failure = PlacementFailure { at: self.now, executor: owner, text };
         self.record_event_of(id, format!("stays where it is: {}", failure.text));
         self.fleet.change(id, |program| {
             if program.releasing.take() == Some(Ending::Upgraded) {

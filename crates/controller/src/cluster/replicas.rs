@@ -46,6 +46,7 @@ impl Cluster {
 
     fn begin_round(&mut self, id: ProgramId, host: Boot) {
         self.fleet.change(id, |it| it.replica.iter_mut().for_each(|it| it.begin_round(self.now)));
+        self.note_reading_of_log(id);
         let Some(program) = self.fleet.program(id) else { return };
         let mut past = self.durable_past(program);
         // The source of a move may be busy, or about to go, so it lends its chain only if no standby can.

@@ -207,7 +207,7 @@ fn answer(order: Order) -> Vec<Report> {
             let piece = Encoded(trace::Findings::encode(&findings));
             vec![Report::PastRead(request, trace::Polled::Piece { piece, bytes_left: 0 })]
         }
-        Order::Release(id) => vec![Report::Status(id, Status::Released(Position(0)))],
+        Order::Release(id, _) => vec![Report::Status(id, Status::Released(Position(0)))],
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;
             vec![Report::Status(id, Status::Ended(Position(0), stopped))]

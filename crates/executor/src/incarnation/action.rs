@@ -9,7 +9,7 @@ use driftwood_protocol::holding::Moment;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position};
+use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, Span};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Command, Event, LinkId};
 
@@ -62,6 +62,8 @@ pub enum Action {
     Secure(Moment),
     /// Check every byte that the store has of these, and answer with [`Input::ReadBack`].
     ReadBack(Layer, Vec<Layer>),
+    /// Read this span's entries, up to a new one, and answer with [`Input::LogRead`].
+    ReadLog(Span),
     /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
     SaveConsole(Excerpt),
     Tell(News),
@@ -133,9 +135,20 @@ pub enum Input {
     Secured(Result<Option<Box<Sleeper>>, LayerError>),
     /// Whether the store's copy of the checkpoint with this top layer is sound.
     ReadBack(Layer, bool),
+    LogRead(LogRead),
     ConsoleSaved,
     /// It has done its step. Nothing that is appended from now on lies before this position.
     Successor(Result<Position, NotUpgraded>),
+}
+
+/// What the journal has of a program's last entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogRead {
+    /// All before this position, which covers every chunk from before the reading.
+    Sound(Position),
+    Lost,
+    /// This executor cannot read it just now.
+    Unknown,
 }
 
 /// How an incarnation ends.

@@ -604,6 +604,16 @@ impl Restorer {
     /// Whether the journal has every record of `lineage` that the program's next owner would replay.
     pub async fn can_read_records(&self, program: ProgramId, lineage: &Lineage) -> bool {
         let cursor = cursor_after(self.holders.heirs_draft(program, lineage));
+        self.can_read_spans(program, lineage, cursor).await
+    }
+
+    /// The same from `cursor` on.
+    pub async fn can_read_spans(
+        &self,
+        program: ProgramId,
+        lineage: &Lineage,
+        cursor: (Epoch, Position),
+    ) -> bool {
         let spans = unread_spans(lineage, cursor);
         // It has a time limit, which a wait behind moves must not use up.
         let mut stretches = pin!(self.tails.read_spans(program, spans, false, Demand::urgent()));

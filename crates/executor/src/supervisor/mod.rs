@@ -161,7 +161,7 @@ impl Supervisor {
                 self.ports.links.names.lock().handle_permit(id.program, &permit);
                 self.post_to(id, Mail::Permit(permit));
             }
-            Order::Release(id) => self.post_to(id, Mail::Release),
+            Order::Release(id, unread_from) => self.post_to(id, Mail::Release(unread_from)),
             Order::PutAway(id, checkpoint) => self.post_to(id, Mail::PutAway(checkpoint)),
             Order::ReadStoredConsole(request, past, from) => {
                 let claim = self.replays.claim_for_console(&past);

@@ -80,6 +80,8 @@ async fn an_upgrade_that_still_waits_when_its_leader_is_lost_is_called_off() {
         let (mut rig, mut user) = Rig::with_user().await;
         user.ask(b'a').await;
         rig.release().await;
+        // What the release has read is kept for a moment.
+        rig.during(tokio::time::sleep(std::time::Duration::from_secs(5))).await;
         // The program is not live, and so the upgrade waits, until the journal can be read.
         let bookies = rig.bookies.clone();
         bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));

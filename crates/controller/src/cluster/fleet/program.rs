@@ -61,6 +61,8 @@ pub struct Program {
     pub replica: Option<Replica>,
     /// Why `Release` has been sent, or is about to be.
     pub releasing: Option<Ending>,
+    /// How much of its owner's log is read, by a replica or for a proof, before `Release` is sent.
+    pub read_until: Position,
     pub upgrade: Option<Box<Upgrade>>,
     /// Changes to its history that wait while it has a replica, which a new checkpoint would make
     /// useless.
@@ -121,6 +123,7 @@ impl Program {
             asleep_since: None,
             replica: None,
             releasing: None,
+            read_until: Position::default(),
             upgrade: None,
             deferred: Deferred::default(),
             placement_failure: None,

@@ -18,7 +18,7 @@ fn with_silent_damage() -> (World, Object) {
 }
 
 fn was_released(world: &World) -> bool {
-    world.nodes.values().flat_map(|it| &it.received).any(|it| matches!(it, Order::Release(_)))
+    world.nodes.values().flat_map(|it| &it.received).any(|it| matches!(it, Order::Release(..)))
 }
 
 #[test]
@@ -131,5 +131,35 @@ fn memory_that_no_replica_has_rebuilt_stays_until_somebody_has_read_the_journal(
         world.node(&standby(&world)).lacks_records = false;
         world.command(upgrade).unwrap();
         assert!(was_released(&world));
+    }
+}
+
+#[test]
+fn an_owner_is_told_what_nobody_has_read_and_a_loss_there_calls_a_move_or_new_limits_off() {
+    for is_move in [true, false] {
+        let mut world = World::with_programs(3, 3, 1);
+        world.pass(secs(2));
+        let Command::Deploy(mut app) = deployment(&world.inspect("p0").module.0) else { panic!() };
+        app.manifest.memory_bytes *= 2;
+        world.command(Command::Deploy(app)).unwrap();
+        let command = match is_move {
+            true => migrate("p0", &standby(&world)),
+            false => Command::Upgrade("p0".into(), Upgrade::default()),
+        };
+        let (owner, incarnation) = (world.owner("p0"), world.incarnation("p0"));
+        let durable = world.nodes[&owner].vitals.durable;
+        world.node(&owner).has_lost_last_entries = true;
+        let refusal = world.command(command.clone()).unwrap_err();
+        assert!(refusal.error.contains("part of its journal cannot be read"), "{refusal}");
+        assert!(world.nodes[&owner].received.contains(&Order::Release(incarnation, durable)));
+        assert_eq!(
+            (world.incarnation("p0"), world.state("p0")),
+            (incarnation, ProgramState::Running)
+        );
+
+        world.node(&owner).has_lost_last_entries = false;
+        world.pass(secs(1));
+        world.command(command).unwrap();
+        assert_ne!(world.incarnation("p0"), incarnation);
     }
 }

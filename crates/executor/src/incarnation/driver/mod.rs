@@ -5,6 +5,7 @@
 
 mod captures;
 mod jobs;
+mod last_entries;
 mod restores;
 mod upgrades;
 
@@ -169,6 +170,15 @@ impl Driver {
                 self.incarnation.handle_timeout(now);
             }
             self.act();
+            if let Some(span) = self.incarnation.halted_for() {
+                // The entry that it waits for must not wait for its worker.
+                self.tick = None;
+                let read =
+                    Box::pin(last_entries::read(self.ports.clone(), self.id.program, span)).await;
+                now = self.ports.clock.uptime();
+                self.incarnation.handle(now, Input::LogRead(read));
+                continue;
+            }
             self.set_alarm(now);
             if inputs >= INPUTS_PER_TURN {
                 inputs = 0;
@@ -314,6 +324,10 @@ impl Driver {
                     .hold(Output::Call(Box::new(move || outbox.report(report))), Urgency::AtOnce);
             }
             Action::Sync(awaiting) => self.sync(awaiting),
+            Action::ReadLog(span) => {
+                let read = last_entries::read(self.ports.clone(), self.id.program, span);
+                jobs.spawn(read.map(|it| Done::Input(Input::LogRead(it))));
+            }
             Action::SaveConsole(excerpt) => self.save_console(excerpt),
             Action::Revoke(why) => ports.outbox.report_revocation(&self.spec, self.id.epoch, &why),
             Action::Stage(stage) => ports.admission.with(|it, now| {

@@ -17,6 +17,7 @@ mod entry;
 mod events;
 mod long_sleep;
 mod permit;
+mod releasing;
 mod restoring;
 mod upgrading;
 
@@ -34,6 +35,7 @@ use driftwood_worker::{Activity, Anchors, Command, LinkId};
 use self::attaching::Contacts;
 use self::ending::{Parting, Step, Stop};
 use self::entry::Entry;
+use self::releasing::Release;
 use self::upgrading::Upgrade;
 use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
@@ -137,6 +139,7 @@ pub struct Incarnation {
     /// Set if an upgrade has found it busy, to the number of the first turn of whose end the leader should hear.
     awaited_turn: Option<u64>,
     stop: Option<Stop>,
+    release: Option<Release>,
     limiter: RateLimiter,
     entry: Entry,
     /// Operators' questions that have no answer yet, oldest first.
@@ -177,6 +180,7 @@ impl Incarnation {
             upgrade: None,
             awaited_turn: None,
             stop: None,
+            release: None,
             limiter: RateLimiter::default(),
             entry: Entry::default(),
             queries: VecDeque::new(),
@@ -205,6 +209,7 @@ impl Incarnation {
             Input::Stored(top, stored) => self.handle_stored(now, top, stored),
             Input::Secured(sleeper) => self.handle_secured(now, sleeper),
             Input::ReadBack(top, is_sound) => self.handle_read_back(now, top, is_sound),
+            Input::LogRead(read) => self.handle_log_read(now, read),
             Input::ConsoleSaved => self.flush(),
             Input::Successor(outcome) => self.handle_successor(now, outcome),
         }
@@ -357,7 +362,7 @@ impl Incarnation {
             }
             Mail::Upgrade(spec, terms, _) => self.handle_upgrade(spec, terms),
             Mail::WithdrawUpgrade => self.withdraw_upgrade(),
-            Mail::Release => self.end(now, End::Released),
+            Mail::Release(unread_from) => self.handle_release(now, unread_from),
             Mail::Offer => self.handle_offer(now),
             Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),
             Mail::Stop => self.handle_stop(now),

@@ -1,0 +1,66 @@
+//! Lets a program go only once its last entries have been read, since its memory is their only other copy.
+//!
+//! ```text
+//!   Release ─▶ Running: most are read ─▶ Halted: the rest ─▶ `Released`
+//!                        └─────────── one is lost ─┴───────▶ `NotReleased`, and it runs on
+//! ```
+//!
+//! A release stalls users for a sync in any case. The halt adds one reading, of what was written during the first.
+//! A journal that does not answer proves no loss, and may be the reason to leave, so that holds no release up.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::Report;
+use driftwood_protocol::{Position, Span};
+
+use super::{Incarnation, Live, State, ending};
+use crate::incarnation::action::{Action, End, LogRead};
+
+#[derive(Clone, Copy)]
+pub enum Release {
+    Running,
+    /// The entries from this one on are still to be read.
+    Halted(Position),
+}
+
+impl Incarnation {
+    pub(super) fn handle_release(&mut self, now: Duration, unread_from: Position) {
+        if !self.could_run_on() {
+            self.end(now, End::Released);
+        } else if self.release.is_none() {
+            self.release = Some(Release::Running);
+            self.actions.push_back(Action::ReadLog(self.span_from(unread_from)));
+        }
+    }
+
+    /// What to read, while it must be given no input but the [answer](crate::incarnation::action::Input::LogRead).
+    pub fn halted_for(&self) -> Option<Span> {
+        let Some(Release::Halted(from)) = self.release else { return None };
+        Some(self.span_from(from))
+    }
+
+    pub(super) fn handle_log_read(&mut self, now: Duration, read: LogRead) {
+        match (self.release.take().filter(|_| self.could_run_on()), read) {
+            (None, _) | (_, LogRead::Unknown) => self.end(now, End::Released),
+            (Some(_), LogRead::Lost) => {
+                self.actions.push_back(Action::Answer(Report::NotReleased(self.id)));
+            }
+            (Some(Release::Running), LogRead::Sound(end)) => {
+                self.release = Some(Release::Halted(end))
+            }
+            (Some(Release::Halted(_)), LogRead::Sound(end)) => {
+                self.state = State::Ending(End::Released, ending::Step::Flushing);
+                self.drop_worker();
+                self.handle_flushed(end);
+            }
+        }
+    }
+
+    fn could_run_on(&self) -> bool {
+        matches!(self.state, State::Live(Live { parting: None, .. })) && self.stop.is_none()
+    }
+
+    fn span_from(&self, from: Position) -> Span {
+        Span { from: from.max(self.span.from), ..self.span }
+    }
+}
