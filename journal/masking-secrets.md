@@ -48,10 +48,10 @@ An app and a program keep 256 each, in about 11 KB. Whoever can set secrets coul
 ## What is left
 
 - A secret that was changed under 0.5.0 has no fingerprint. Nor has the parent's own secret of a fork that 0.5.0 made, once that parent is removed.
-- A child's own secret is not masked in its parent's trace.
+- A child's own secret is not masked in its parent's trace once that child has been removed.
 - If a model repeats a secret in pieces of JSON, and its stream breaks in the middle, the pieces that came are shown. Masking the end of every field of every broken stream would hide what people read traces for.
 - What a program passes on in pieces over several turns is not joined.
 - A server that sets out to hide a secret can. So can a program, which may also print it to `logs`.
-- A secret that is streamed in pieces shows if two choices alternate, or if other events with data lie between its pieces. So does a compressed file in Base64.
+- A secret that is streamed in pieces shows if events of the same kind and index lie between them. [Other choices and other kinds](bugs/trace-showed-three-more-forms-of-a-secret.md) no longer hide it.
 
 An independent review of this work found those. It also found that a compressed file was withheld as an answer, and shown where the program passed it on. It is now withheld there too (`a_compressed_file_is_withheld_also_where_the_program_passes_it_on`).

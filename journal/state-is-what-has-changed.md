@@ -100,6 +100,6 @@ Three runs each, of modules that 0.5.0 and this code built, on a test build and 
 ## What is left
 
 - Not every key at the start is a declaration. [Only those that the text spells out are](bugs/a-kept-dict-lost-the-keys-of-its-start.md).
-- State in a library's own globals is not seen, and each dry run says so.
+- State in a library's own globals is not seen, and each dry run says so. [What the project stores on a library's function or module is](bugs/an-upgrade-resets-express-locals.md).
 - Nothing declares the keys of a plain dict or object that a function makes, so an old one does not get a new key.
 - TypeScript's types are gone when the build reads a file. Only first values and five plain annotations are compared, and only the project's top-level enums.

@@ -19,7 +19,7 @@ For users, `Notice::in_doubt` turns any refusal into a 502. For guests it is a 4
 | 503: no controller yet, draining, overloaded, too many connections or waiters | `ingress/mod.rs`, `by_name.rs` | The same: `admit_as` has refused to make a stream. |
 | 410: the program has ended, or has dismissed its users | `Switchboard::open_ingress` | The same. |
 | 503: no room for a turn, which includes quotas | `Stream::refuse` | The stream was never announced. `Stream::cut` orphans such a stream in the same step, under the switchboard's lock, so no attach finds it. |
-| 503: a drain's deadline, two minutes without a program, an app without descriptors, an `auth` that has changed | `set_phase`, `relay.rs`, `charge_to_app`, `revoke_login` | The same. If it was announced, the answer is the 502. |
+| 503: a drain's deadline, two minutes without a program for a user who can resume or has hung up, an app without descriptors, an `auth` that has changed | `set_phase`, `relay.rs`, `charge_to_app`, `revoke_login` | The same. If it was announced, the answer is the 502. |
 | 404: the URL was rotated. 410: the program ended meanwhile | `revoke_url`, `orphan_streams` | The same. |
 | 503: the program is full, or has exited | the host's `Reset(Unreachable)` | The guest never accepted it. The frame has passed the gate, and the host takes no serial twice. |
 
@@ -49,7 +49,7 @@ No anchor can know what another has done with an earlier socket, so the 409 is g
 | 503, 410: the child stays full, or has ended | `effect/calls.rs` | It is the first attempt, and the child's host has turned every offer away. |
 | 4xx: a child's start or removal is refused | `egress/children.rs` | It is the first attempt, and the leader has refused it. |
 
-An anchor removes the header from what a server, a child or a program sends, unless it says `unknown`.
+The host's refusals for its budget or for an operator say so only [if no earlier try of an SDK may have arrived](bugs/a-refused-repeat-said-not-sent.md). An anchor removes the header from what a server, a child or a program sends, unless it says `unknown`.
 
 ## What checks it
 
@@ -64,7 +64,3 @@ The simulation has no tickets, JWTs or rotated URLs. Those rows are checked in v
 - **A flag beside the old status** in the resuming protocol. A client that does not know the flag would go on taking a 401 for final. So the status changed, and the old one moved to `cause`.
 - **Keeping the 503 for a WebSocket's handshake** that the program may have had, since it carries no message. A program can act on a handshake all the same, and the exception was one more thing to remember.
 - **A 502 from `fetch` when no anchor can be reached.** It rejects, as the standard one does when a network fails, and an SDK repeats that natively too.
-
-## What is left
-
-The host says `not-sent` of the bytes that it refuses. If those are an SDK's repeat that is over the budget, or that an operator has refused, an earlier try may have arrived. The SDK's next try is still matched to that one.

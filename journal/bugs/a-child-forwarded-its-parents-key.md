@@ -13,3 +13,14 @@
 **Tests.** `a_child_gets_no_key_that_its_parent_has_not_written`.
 
 **Cost.** A child that read the header for its own use must have its parent write one.
+
+## A second attempt
+
+An anchor can tell a key that Driftwood has made by its form. Two ways to tell the calls apart were worked through, and each makes a gateway pay twice where it now pays once.
+
+| Way | What it breaks |
+|---|---|
+| Add a hash of the call's content to the key | A gateway's call that has a time or an id of its own gets a new key when its caller's request comes again. |
+| Number the calls that carry the key, within one request | Calls that race get each other's numbers the second time, and a gateway's own retry gets a new one. |
+
+Only the program knows whether two calls are one, and natively they would share the key too. `expected_failure_two_calls_that_forward_their_callers_key_do_not_share_it` shows it.

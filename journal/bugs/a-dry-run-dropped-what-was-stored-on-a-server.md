@@ -10,6 +10,9 @@
 
 **Tests.** `a dry run does not drop what is stored on a server` in `languages/python/carrying.py` and `languages/typescript/carrying.mjs`.
 
+**A second fix.** That missed `setattr`, `vars(…)`, `Object.assign`, a computed name, and in TypeScript a boolean and anything on a model's client. The text is now searched for those too. In TypeScript a server or a client also holds state if it has gained a property since the start. A client's own `messages` is told from stored data by being an instance of a class.
+The tests are those whose names end in `given data in any other way`.
+
 ## What is left
 
-What is stored by `setattr` or `Object.assign` is not seen, nor in TypeScript a boolean, or anything on a model's client.
+A name that the text does not show is missed in TypeScript if it is stored before the start, and in Python unless the object is a top-level variable there. So is an instance of a class on a model's client in TypeScript.

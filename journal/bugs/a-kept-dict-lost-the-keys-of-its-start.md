@@ -12,6 +12,10 @@ A key that only the new code begins with, and that only a function mentions, as 
 
 **Tests.** `keys that are made at the start are data` in `languages/python/carrying.py` and `languages/typescript/carrying.mjs`.
 
+**A second fix.** The words were those of the whole project, so a row of a file passed for a declaration if any literal had its key. It could come back after its removal, or be removed. A key must now also be in the text that gives its own variable its value, or in a definition that this text uses, at any distance.
+If only the new code begins with a key that only other text has, the upgrade is refused by name. If only the old code did, it stays. The tests are those whose names begin with `a key that only some other literal has`.
+
 ## What is left
 
-The words are those of the whole project, and not of one variable. A row of a file whose key some literal also has is still taken for a declaration. A new key that the code computes, or reads from a file, is not added. Python now parses the project's files once more in a hand-over, which has not been timed.
+Definitions are followed by their plain names, so a loader that itself has a literal with that key still makes it a declaration. A key that the start adds through a helper's parameter now refuses, where it was added.
+A new key that the code computes, or reads from a file, is not added. Python parses the project's files once more in a hand-over, which has not been timed.

@@ -6,7 +6,13 @@
 
 **Cause.** An anchor gives up a connection that no executor has attached after `ATTACH_TIMEOUT`.
 
-**Not fixed.** The manual still promises the wait, so this is among the known issues. The 503 is true, since the request never reaches the program. The wait cannot simply be lifted, since the resuming protocol relies on it to bound how late a first attempt can arrive
-(`switchboard/claim.rs`), and how long after its check a credential counts.
+**Fix.** The resuming protocol relies on that limit, to bound how late a first attempt can arrive (`switchboard/claim.rs`) and how long after its check a credential counts. Nothing else does. So it now holds only for a user who can resume, or who has closed its side.
+Any other waits as one does whose connection has been announced. A withdrawn login, a rotated URL and a drain end that wait as before, and TCP's keep-alive finds a user who has vanished.
 
-**Test.** `known-issues/long_sleepers_user_waits_only_two_minutes.py`, which is expected to fail.
+**Test.** `a_user_waits_for_a_program_that_no_executor_has_for_as_long_as_the_outage_lasts`.
+
+**Cost.** The users of an anchor that no executor reaches no longer get a 503 after two minutes.
+
+## What is left
+
+A resuming user's first request still gets a true 503 after two minutes. So does, after 30 s, a user with a ticket or a JWT whose program's name no controller can look up.

@@ -13,16 +13,25 @@ If nobody can, the release is refused, and the program runs on until its next ch
 
 **Tests.** `memory_that_no_replica_has_rebuilt_stays_until_somebody_has_read_the_journal`, and `a_check_finds_records_that_the_journal_has_spoilt`.
 
-**What is left.** The few entries that are written between the proof and the release are not read, in a move either. Only keeping the old worker until the new one runs would cover those.
-Nothing hastens the next checkpoint. A fork's proof reads no journal, since a fork takes nothing from its parent.
+**What is left.** Nothing hastens the next checkpoint. A fork's proof reads no journal, since a fork takes nothing from its parent.
 
 ## The last entries
 
-An independent review proposed to keep the old worker frozen until the heir runs. `expected_failure_a_program_outlives_damage_to_the_entries_just_before_its_release` shows the bug, which takes damage to every copy of an entry that is milliseconds old.
-Three cures were worked through, and none was built.
+The few entries that are written between the proof and the release were not read, in a move either. That takes damage to every copy of an entry that is milliseconds old.
 
-| Cure | What stands in its way |
+| Cure | Why or why not |
 |---|---|
-| Keep the worker frozen | It cannot simply go on: its span is closed and its epoch is over, so it would have to become a replica that the leader knows of. Shedding releases a program just to free that memory. |
-| Read those entries back before `Released` | That adds a read of the journal to every move's stall, and `Release` cannot be taken back if it fails. |
-| Capture a last draft after the release, and keep it as a leftover, from which `retry` can go on | The likeliest. It costs a capture for each move. A replay also reads its span's last entry for the time in it, so it would have to do without that. |
+| Keep the worker frozen until the heir runs | It cannot simply go on: its span is closed and its epoch is over, so it would have to become a replica that the leader knows of. Shedding releases a program just to free that memory. |
+| Capture a last draft after the release, and keep it as a leftover | It costs a capture for each move. A replay also reads its span's last entry for the time in it, so it would have to do without that. |
+| **Read those entries back before `Released`** | Chosen. We had ruled it out since the leader cannot take a `Release` back. But the owner can decline one, which ends as a failed proof does. |
+
+`Release` says from where nobody has read the log. The owner reads that while the program runs. It then takes no more input from the worker or from anybody else, syncs as a release always did, and reads what was written meanwhile. If an entry cannot be read, it reports `NotReleased`, and goes on where it had halted.
+
+Our first version refused only when the journal said that an entry was lost, and the test still failed. An entry with no good copy looks like one whose nodes are away, and a reader waits for it. To refuse after any timeout would have kept programs on an executor that has lost the metadata, or whose journal is slow, which are reasons to leave.
+So the entry of the sync is read beside the others. If that one does not come back within 500 ms, nothing can be told, and the program goes as it used to. If it does, the others have 5 s.
+
+**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release`, which was expected to fail, `an_executor_that_can_write_the_journal_and_not_read_it_lets_its_program_go`, and `an_owner_is_told_what_nobody_has_read_and_a_loss_there_calls_a_move_or_new_limits_off`.
+
+**Cost.** Users wait for one more reading of the journal in each move. A release takes a sync and a reading longer before that, or 500 ms if the journal does not answer.
+
+**What is left.** The old test damaged the ledger's header too, and the new one does not. If every copy of the header, or of the sync's own entry, goes bad in those milliseconds, or if the journal is that slow just then, the program still goes unread.

@@ -6,8 +6,20 @@
 
 **Cause,** by reading. The way back names the old code's stored checkpoint, which is kept in the store alone. Holders give up their copies without anybody's having read it, and a repair can replace only the layers of a program's own lineages.
 
-**Not fixed.** The cure is to keep such a checkpoint on its holders until it has been read, and to let a repair replace a kept point's layers. That belongs with the single form of the past.
+**Fix.** A new way back is marked as unread in its record. While it is, its checkpoint is in the list that holders keep, and a repair may replace it. Once that record is saved, the audit reads the store's copy. The mark goes when that is sound, or when it is damaged and every holder has looked in vain.
 
-**The check.** The simulation's wait for a healthy cluster could never end in such a seed. It now passes over that one warning, and only for programs whose objects its own faults have damaged. It still requires a good copy of all that recovery needs.
+Under `[history]` the old code's last checkpoint is a shortcut of a point that began earlier, and was dropped as needless. It now stays for the way back's day.
 
-**Test.** `expected_failure_a_way_back_outlives_damage_while_a_good_copy_is_left`.
+| Way | Why or why not |
+|---|---|
+| Read the store's copy before the hand-over | An outage of the store would then stop a rollback of programs that have no files. Damage could still come while the upgrade waits for the end of a turn. |
+| Keep the refuge until it has been read | It keeps a part of a log too, and the next upgrade replaces it. |
+| **A mark on the way back** | Chosen. Nobody waits, and a new leader finds it. |
+
+**Tests.** `executors_keep_a_way_back_until_it_has_been_read_in_the_store_and_mend_it_there`, and the simulation's `a_way_back_outlives_damage_while_a_good_copy_is_left`, which was expected to fail.
+
+**Cost.** Each upgrade is followed by one reading of the program's checkpoints and one routine commit. Neither has been timed.
+
+## What is left
+
+Once it has been read, only the store has a way back, as it has a history. The simulation's faults can strike then too, so its wait for a healthy cluster still passes over that one warning, for programs whose objects they have damaged.

@@ -6,4 +6,16 @@
 
 **Cause.** `Parts.variables` passes over a `const` that is a function which a library has made.
 
-**Fix.** None yet. Its properties should be noted too, but Express's own caches would then stop upgrades that pass today. Keep such state in a variable of its own.
+**Fix.** The properties of such a function are noted at the start, and each is a variable, as a class's static fields are. So the upgrade is refused for `app.locals`, and a dry run proposes `app.locals.history`.
+
+We had feared that Express's own caches would then stop upgrades that pass today. Three things keep that from happening. Its private properties, and those that cannot be read, such as `app.request`, count only if the project assigns them. The functions in its settings count as unchanged. And `app.locals.settings` is `app.settings`, which answers for itself.
+
+In Python, an attribute that the project assigns on a library's module, as in `openai.api_key = key`, is a variable too.
+
+**Tests.** `what is stored on a library's function is state` in `languages/typescript/carrying.mjs`, and `what_the_project_stores_in_a_librarys_module_is_state` in `languages/python/carrying.py`.
+
+**Cost.** More upgrades need an entry: for Express's cache of views once that is in use, for an `app` that is made after the start, and for a list or an object that a Python program puts in a library's module. The start makes a shallow copy of each such module's names.
+
+## What is left
+
+What a library stores in its own globals or closures is not seen. Nor is a change inside a container that a library has made and the project never assigns, as by `litellm.callbacks.append(…)`, or in TypeScript anything on an imported object.

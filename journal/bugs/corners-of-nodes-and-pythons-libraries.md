@@ -10,7 +10,7 @@
 | Inflating did not end at bytes that follow the data, and counted them in `bytesWritten`. | The codec did not say what it had left. | It does, and the output ends there. |
 | A closed `readline` kept its listeners. | Nothing removed them. | `close` does. |
 | `Readable.toWeb` merged chunks. | It read through the iterator, which takes all that is buffered. | It listens for `data`. |
-| The client's `fetch` sent a streamed body again after a redirect. | It holds every body as bytes. | It throws, as the standard one does. A stream inside a `Request` cannot be told from other bodies, and is still sent again. |
+| The client's `fetch` sent a streamed body again after a redirect. | It holds every body as bytes. | It throws, as the standard one does. A stream inside a `Request` [needed a second fix](a-requests-stream-was-sent-again.md). |
 | The bare `_socket.socket.shutdown(1)` shut the wrong half. | Only its subclass translated the numbers. | The translation is in the class itself. |
 
 **Tests.** `platform/corners.js` is compared with Node.js, `case_shutdown_takes_the_numbers_of_linux` with CPython, and the client's case `streamedRedirect` with Node's `fetch`.

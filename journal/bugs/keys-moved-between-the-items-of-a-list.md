@@ -10,6 +10,8 @@
 
 **Tests.** `no key moves to another item` in `languages/python/carrying.py` and `languages/typescript/carrying.mjs`.
 
+**A second fix.** Items that agreed in all the scalars that they shared, such as a role, still swapped their other keys. One of those scalars must now be the item's alone (`no key moves between items that have the same scalars`).
+
 ## What is left
 
-0.5.0 carried these lists, and now they are refused until the new code begins with the old order. Items that differ only in which keys they have, or only deeper down, are still paired by position.
+0.5.0 carried these lists, and now they are refused until the new code begins with the old order. So is an edit of the keys of items that no one scalar tells apart.

@@ -679,7 +679,7 @@ pub async fn await_health(operator: &Operator) {
     operator.retry("see a healthy cluster", check).await;
 }
 
-/// An open bug, which `status` reports for a day: journal/bugs/a-way-back-is-lost-with-a-damaged-checkpoint.md.
+/// Only the store has a history, or a way back that has been read there, and `status` reports their loss for a day.
 /// It is excused only for a program whose objects a fault has damaged, or for a fork while there is such a one.
 fn without_damaged_histories(operator: &Operator, mut status: StatusView) -> StatusView {
     let Some(lost) = status.problem_details.iter().find(|it| it.kind == ProblemKind::History)

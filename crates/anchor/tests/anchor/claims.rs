@@ -153,3 +153,11 @@ async fn a_user_waits_for_a_program_that_no_executor_has_for_as_long_as_the_outa
     assert!(timeout(Duration::from_secs(600), user.read_head()).await.is_err());
     rig.executor().await.accept().await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn expected_failure_a_user_who_can_resume_waits_as_long() {
+    let rig = Rig::on_pipes().await;
+    let mut user = Tunnel::open(&rig, "/CREDENTIAL", json!({})).await;
+    assert!(timeout(Duration::from_secs(600), user.until("error")).await.is_err(), "a known issue");
+}

@@ -39,6 +39,15 @@ function placesIn({ kind, items, members = [] }) {
   return places;
 }
 
+/** How many of the items have each scalar at each step. @param {unknown[]} items */
+function countScalars(items) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  const scalars = items.filter(isObject).flatMap((it) => [...insideOf(it).places]).filter(([, held]) => held === null || /^(string|number|boolean)$/.test(typeof held));
+  for (const key of scalars.map((it) => JSON.stringify(it))) counts.set(key, (counts.get(key) ?? 0) + 1);
+  return counts;
+}
+
 export class Matching {
   /** By entry, the new code's object that stands for it. @type {any[]} */
   owns = [];
@@ -185,11 +194,11 @@ export class Matching {
     return areItemsAlike && members.every(([key, it]) => !Object.hasOwn(own, key) || isAlike(it, own[key]));
   }
 
-  /** By the scalars that have not changed since the start, such as a name. @param {Match} it */
-  #isSameItem({ packed, own, origin }) {
+  /** By the scalars that have not changed since the start, one of which only this item has, such as a name. @param {Match} it @param {Map<string, number>} counts */
+  #isSameItem({ packed, own, origin }, counts) {
     const ours = insideOf(own).places;
     const scalars = [...placesIn(this.#entries[indexOf(packed)])].filter(([step, held]) => !Array.isArray(held) && ours.has(step) && this.#origins[origin?.places?.[step]]?.isSame);
-    return scalars.length > 0 && scalars.every(([step, held]) => held === ours.get(step));
+    return scalars.every(([step, held]) => held === ours.get(step)) && scalars.some((it) => counts.get(JSON.stringify(it)) === 1);
   }
 
   /** @param {Match} it */
@@ -199,9 +208,11 @@ export class Matching {
     const met = this.#met.get(index) ?? this.#met.set(index, new Set()).get(index);
     if (!members || met.has(own)) return;
     met.add(own);
-    for (const [at, item] of Array.isArray(own) && own.length === origin?.items?.length ? origin.items.entries() : []) {
+    const items = Array.isArray(own) && own.length === origin?.items?.length ? origin.items : [];
+    const counts = countScalars(items.length > 1 ? own : []);
+    for (const [at, item] of items.entries()) {
       const inner = { packed: item?.[0], own: own[at], origin: this.#origins[item?.[1]], variable: it.variable, path: `${it.path}[${at}]`, isInArray: true };
-      if (item && this.#typeOf(inner.packed) === typeOf(inner.own, this.#names)) this.#later[1].push({ ...inner, mayBeAnother: it.mayBeAnother || (own.length > 1 && !this.#isSameItem(inner)) });
+      if (item && this.#typeOf(inner.packed) === typeOf(inner.own, this.#names)) this.#later[1].push({ ...inner, mayBeAnother: it.mayBeAnother || (own.length > 1 && !this.#isSameItem(inner, counts)) });
     }
     const [ours, atFirst] = [insideOf(own).places, origin?.places ?? {}];
     if (ours.size === 0 && Object.keys(atFirst).length === 0) return;

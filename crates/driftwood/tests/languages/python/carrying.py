@@ -454,6 +454,16 @@ def no_key_moves_to_another_item_of_a_list():
     carried(code, code.replace("'bob'", "'bob', 'age': 3"), check="assert users[1]['age'] == 3", **options)
 
 
+def no_key_moves_between_items_that_have_the_same_scalars():
+    one, other = "{'role': 'user', 'rights': []}", "{'role': 'user'}"
+    codes = f"users = [{one}, {other}]", f"users = [{other}, {one}]"
+    stopped(409, ["`users[0].rights`"], *codes, lives="users.append(1)", keep=["users"])
+
+
+def expected_failure_what_a_library_keeps_in_its_own_globals_is_named():
+    assert upgrade("import mimetypes", lives="mimetypes.add_type('text/x-a', '.a')") is None, "a known issue has been fixed"
+
+
 def a_dry_run_does_not_drop_what_is_stored_on_a_server():
     code = "import http.server\nserver = http.server.HTTPServer(('', 0), None, False)\nserver.timeout = 5"
     assert proposal(code)["drop"] == ["server"]

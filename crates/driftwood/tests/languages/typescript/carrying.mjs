@@ -376,6 +376,16 @@ const TESTS = {
     await carried(code, { ...options, next: code.replace("'bob'", "'bob', age: 3"), check: "assert.equal(users[1].age, 3)" });
   },
 
+  async "no key moves between items that have the same scalars"() {
+    const [one, other] = ["{ role: 'user', rights: [] }", "{ role: 'user' }"];
+    await stopped(409, ["`users[0].rights`"], `const users = [${one}, ${other}];`, { next: `const users = [${other}, ${one}];`, lives: "users.push(1)", keep: ["users"] });
+  },
+
+  async "expected failure: what a library keeps in its own globals is named"() {
+    const files = { "main.ts": `import { say } from "package";`, "node_modules/package/index.js": "const said = []; export const say = (it) => said.push(it);" };
+    assert.equal(await upgrade(files, { lives: "say(1)" }), "it was carried", "a known issue has been fixed");
+  },
+
   async "a dry run does not drop what is stored on a server"() {
     const files = { "main.ts": `import { Server } from "package"; const server: any = new Server(); server.timeout = 5;`, "node_modules/package/index.js": "export class Server { listen() {} getConnections() {} }" };
     assert.deepEqual((await upgrade(files, { is_dry_run: true })).proposal.drop, ["server"]);

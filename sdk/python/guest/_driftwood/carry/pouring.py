@@ -180,10 +180,11 @@ class Pouring:
             return
         self._met.add((id(carried), id(own)))
         if origin and isinstance(own, list) and len(own) == len(origin.items):
+            counts = collections.Counter(scalar for item in contents(own) for scalar in _scalars(item))
             for index, ((item, first), ours) in enumerate(zip(origin.items, contents(own), strict=True)):
                 if first and type(item) is type(ours):
                     inner = Match(item, ours, first, it.variable, f"{it.path}[{index}]", is_in_list=True)
-                    may_be_another = it.may_be_another or len(own) > 1 and not _is_same_item(inner)
+                    may_be_another = it.may_be_another or len(own) > 1 and not _is_same_item(inner, counts)
                     self._in_lists.append(inner._replace(may_be_another=may_be_another))
         ours, at_first = _places(own), _without_dunders(origin and origin.places or {})
         theirs = _places(carried) if ours or at_first else {}
@@ -267,12 +268,18 @@ class Pouring:
         return [value for value, _ in staged]
 
 
-def _is_same_item(it: Match) -> bool:
-    """By the scalars that have not changed since the start, such as a name."""
+def _scalars(item: object) -> list[tuple[Step, str]]:
+    places = _places(item) if is_open(item) and not is_code(item) else {}
+    return [(step, repr(it)) for step, it in places.items() if is_scalar(it)]
+
+
+def _is_same_item(it: Match, counts: collections.Counter[tuple[Step, str]]) -> bool:
+    """By the scalars that have not changed since the start, one of which only this item has, such as a name."""
     theirs, ours, at_first = _places(it.carried), _places(it.own), it.origin and it.origin.places or {}
     steps = [step for step, first in at_first.items() if first and first.is_same and step in theirs and step in ours]
-    alike = [start.is_original(theirs[step], ours[step]) for step in steps if is_scalar(theirs[step])]
-    return bool(alike) and all(alike)
+    steps = [step for step in steps if is_scalar(theirs[step])]
+    is_alike = all(start.is_original(theirs[step], ours[step]) for step in steps)
+    return is_alike and any(counts[step, repr(ours[step])] == 1 for step in steps)
 
 
 def _check_item(it: Match, step: Step) -> None:
