@@ -19,7 +19,7 @@ For users, `Notice::in_doubt` turns any refusal into a 502. For guests it is a 4
 | 503: no controller yet, draining, overloaded, too many connections or waiters | `ingress/mod.rs`, `by_name.rs` | The same: `admit_as` has refused to make a stream. |
 | 410: the program has ended, or has dismissed its users | `Switchboard::open_ingress` | The same. |
 | 503: no room for a turn, which includes quotas | `Stream::refuse` | The stream was never announced. `Stream::cut` orphans such a stream in the same step, under the switchboard's lock, so no attach finds it. |
-| 503: a drain's deadline, two minutes without a program for a user who can resume or has hung up, an app without descriptors, an `auth` that has changed | `set_phase`, `relay.rs`, `charge_to_app`, `revoke_login` | The same. If it was announced, the answer is the 502. |
+| 503: a drain's deadline, two minutes without a program, an app without descriptors, an `auth` that has changed | `set_phase`, `relay.rs`, `charge_to_app`, `revoke_login` | The same. If it was announced, the answer is the 502. |
 | 404: the URL was rotated. 410: the program ended meanwhile | `revoke_url`, `orphan_streams` | The same. |
 | 503: the program is full, or has exited | the host's `Reset(Unreachable)` | The guest never accepted it. The frame has passed the gate, and the host takes no serial twice. |
 

@@ -6,13 +6,13 @@
 
 **Cause.** An anchor gives up a connection that no executor has attached after `ATTACH_TIMEOUT`.
 
-**Fix.** The resuming protocol relies on that limit, to bound how late a first attempt can arrive (`switchboard/claim.rs`) and how long after its check a credential counts. Nothing else does. So it now holds only for a user who can resume, or who has closed its side.
+**Fix.** The resuming protocol relies on that limit, to bound how late a first attempt can arrive (`switchboard/claim.rs`) and how long after its check a credential counts. Nothing else does. So it now holds only for a user who can resume or has closed its side, and at an anchor that no executor reaches, since another anchor may do better. Our first version lifted it there too.
 Any other waits as one does whose connection has been announced. A withdrawn login, a rotated URL and a drain end that wait as before, and TCP's keep-alive finds a user who has vanished.
 
 **Test.** `a_user_waits_for_a_program_that_no_executor_has_for_as_long_as_the_outage_lasts`.
 
-**Cost.** The users of an anchor that no executor reaches no longer get a 503 after two minutes.
+**Cost.** Such users keep their descriptors for the whole outage.
 
 ## What is left
 
-A resuming user's first request still gets a true 503 after two minutes. So does, after 30 s, a user with a ticket or a JWT whose program's name no controller can look up.
+A resuming user's first request still gets a true 503 after two minutes. So does, after 30 s, a user with a ticket or a JWT whose program's name no controller can look up. `expected_failure_a_user_who_can_resume_waits_as_long` shows the first.

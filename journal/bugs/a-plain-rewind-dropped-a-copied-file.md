@@ -11,3 +11,5 @@
 **Test.** `a_copy_is_seen_if_going_back_to_the_last_rest_would_drop_it`, and `neither_a_plain_rewind_nor_a_rollback_drops_what_cp_has_written`.
 
 **What is left.** A rewind with `--before` does not name the files that it drops, and a copy that 0.5.0 journaled does not count.
+The fork that the rewind leaves still has those files. A replay could list them only as far as it reaches, and a list that lacks some in silence is worse than none. The cure is a note for each file in a history's index, as calls have.
+`expected_failure_a_rewind_names_the_files_of_cp_that_it_discards` shows it.

@@ -21,8 +21,8 @@ use crate::session::{Session, Shutdown};
 use crate::switchboard::Stream;
 use crate::wire::Wire;
 
-/// How long a new user who can resume, or who has closed its side, waits for a program that has not attached. Any
-/// other waits out an outage, and so does every connection that has been announced to its program.
+/// How long a new user waits for a program that has not attached, unless it [waits out the outage](Relay::waits_on).
+/// Once the connection has been announced to the program, there is no timeout.
 pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
 /// A user who has closed its side has most likely gone. It is let in only if there is room at once.
 const HUNG_UP_WAIT_MAX: Duration = Duration::from_millis(200);
@@ -209,6 +209,7 @@ impl Relay {
             let should_move = self.port.hub.is_cut_off.load(Ordering::Relaxed)
                 && !self.port.with(|stream| stream.must_stay());
             match limit {
+                Limit::Attach if self.waits_on() => self.timer = Timer::Off,
                 Limit::Attach => self.port.with(|stream| stream.cut(Failure::Unreachable)),
                 Limit::Admission(_) => self.port.with(Stream::refuse),
                 Limit::Silence if self.has_waited_in_vain() => {
@@ -242,6 +243,14 @@ impl Relay {
         } else if let Some(since) = self.waits_since.take() {
             self.waited += since.elapsed();
         }
+    }
+
+    /// A long sleeper's wake takes as long as an outage of the controllers or the stores. But another anchor may do
+    /// better than one that is cut off, and the resuming protocol relies on the limit.
+    fn waits_on(&self) -> bool {
+        self.reading
+            && !self.session.is_tunnel()
+            && !self.port.hub.is_cut_off.load(Ordering::Relaxed)
     }
 
     /// A user who takes a connection up has no such limit: only its program decides when the window has passed.
@@ -337,7 +346,7 @@ fn limit(
         _ if session.checks_silence() && !stream.is_orphaned() => Limit::Silence,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,
-        _ if !stream.is_announced() && (!reading || session.is_tunnel()) => Limit::Attach,
+        _ if !stream.is_announced() => Limit::Attach,
         _ => Limit::None,
     }
 }

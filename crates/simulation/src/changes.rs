@@ -83,7 +83,7 @@ pub async fn upgrade_into_outage(operator: &Operator) {
 }
 
 /// `extra` arguments make the guest trap or refuse when it is given a state.
-async fn deploy(operator: &Operator, version: usize, extra: usize, memory_mib: u64) {
+pub async fn deploy(operator: &Operator, version: usize, extra: usize, memory_mib: u64) {
     let arguments = format!("'{}'{}", "v".repeat(version * VERSION_BYTES), ", ''".repeat(extra));
     operator.deploy_with(&format!("args = [{arguments}]\nmemory = '{memory_mib}MiB'")).await;
 }

@@ -7,6 +7,7 @@ use driftwood_controller::{Command, Handle};
 use driftwood_executor::{CheckpointLimits, TailLimit};
 use driftwood_protocol::{History, ProgramId};
 
+use crate::changes;
 use crate::faults::Fault;
 use crate::history::{Caches, Impairment};
 use crate::nemesis::Nemesis;
@@ -19,6 +20,8 @@ const REACHED: &str = "last good copies put at risk";
 const WAIT_MAX: Duration = Duration::from_secs(15);
 /// Longer than a stall may last.
 const OUTAGE: Duration = Duration::from_secs(55);
+/// By then the scrub has found any damage that nothing else has.
+const SCRUBBED_WITHIN: Duration = Duration::from_secs(90);
 
 /// What might cost a program its last good copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,11 +40,13 @@ pub enum Risk {
     FreshFork,
     /// Its owner reports checkpoints that a paused leader saves much later, and stores many more meanwhile.
     LateSave,
+    /// It is upgraded twice, after which only the first way back names the damaged checkpoint.
+    WayBack,
 }
 
 impl Risk {
     /// Every one.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Move,
         Self::Drain,
         Self::NewLimits,
@@ -49,12 +54,15 @@ impl Risk {
         Self::LongSleep,
         Self::FreshFork,
         Self::LateSave,
+        Self::WayBack,
     ];
 
     pub(crate) fn caches(self) -> Caches {
         match self {
             Self::Move | Self::Drain | Self::NewLimits => Caches::None,
-            Self::FullDisk | Self::LongSleep | Self::FreshFork | Self::LateSave => Caches::All,
+            Self::FullDisk | Self::LongSleep | Self::FreshFork | Self::LateSave | Self::WayBack => {
+                Caches::All
+            }
         }
     }
 
@@ -105,8 +113,24 @@ pub async fn play(operator: &Operator, risk: Risk) -> Option<()> {
         Risk::FullDisk => fill_disks(operator, program).await,
         Risk::LongSleep => spoil_long_sleeper(operator, program).await,
         Risk::LateSave => save_late(operator, program).await,
+        Risk::WayBack => upgrade_twice(operator, program, &name).await,
         Risk::FreshFork => lose_forks_owner(operator, &name).await,
     }
+}
+
+async fn upgrade_twice(operator: &Operator, program: ProgramId, name: &str) -> Option<()> {
+    let upgrade = async || {
+        let (_, leader) = operator.cluster.leaders().pop()?;
+        leader.command(Command::Upgrade(name.into(), Upgrade::default())).await.ok()
+    };
+    changes::deploy(operator, 1, 0, 64).await;
+    until(|| operator.cluster.corrupt_layers(program)).await?;
+    upgrade().await?;
+    changes::deploy(operator, 2, 0, 64).await;
+    upgrade().await?;
+    tally(REACHED);
+    sleep(SCRUBBED_WITHIN).await;
+    Some(())
 }
 
 async fn release(operator: &Operator, program: ProgramId, command: Command) -> Option<()> {

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::effects::{HTTP, OK, post, read_request};
-use crate::executor::PROGRAM;
+use crate::executor::{Executor, PROGRAM};
 use crate::rig::{Rig, settings};
 use crate::tunnels::{Tunnel, path_with_ticket};
 
@@ -149,15 +149,15 @@ async fn a_user_waits_for_the_retry_of_a_program_that_had_dismissed_its_users() 
 #[tokio::test(start_paused = true)]
 async fn a_user_waits_for_a_program_that_no_executor_has_for_as_long_as_the_outage_lasts() {
     let rig = Rig::on_pipes().await;
-    let mut user = rig.user(POST).await;
+    let (link, mut user) = (rig.link().await, rig.user(POST).await);
     assert!(timeout(Duration::from_secs(600), user.read_head()).await.is_err());
-    rig.executor().await.accept().await;
+    Executor::start(link).await.accept().await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic = "a known issue"]
 async fn expected_failure_a_user_who_can_resume_waits_as_long() {
     let rig = Rig::on_pipes().await;
-    let mut user = Tunnel::open(&rig, "/CREDENTIAL", json!({})).await;
+    let (_link, mut user) = (rig.link().await, Tunnel::open(&rig, "/CREDENTIAL", json!({})).await);
     assert!(timeout(Duration::from_secs(600), user.until("error")).await.is_err(), "a known issue");
 }

@@ -250,3 +250,15 @@ fn a_program_whose_new_code_has_failed_is_rewound_to_its_old_code_and_files() ->
     assert!(Some(last_turn(&cluster, "a")?) > rewound["turns"]["last"].as_u64());
     Ok(())
 }
+
+/// The bug is open: see `journal/bugs/a-plain-rewind-dropped-a-copied-file.md`.
+#[test]
+fn expected_failure_a_rewind_names_the_files_of_cp_that_it_discards() -> Result<()> {
+    let (cluster, file) = (cluster("")?, tempfile::NamedTempFile::new()?);
+    User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("count")?;
+    let discarded = last_turn(&cluster, "a")?.to_string();
+    cluster.cli(&["cp", &file.path().to_string_lossy(), "a:/tmp/invoice"])?;
+    let told = cluster.cli(&["rewind", "a", "--before", &discarded])?;
+    assert!(!told.contains("/tmp/invoice"), "a known issue has been fixed");
+    Ok(())
+}
