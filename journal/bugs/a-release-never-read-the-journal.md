@@ -30,7 +30,7 @@ The few entries that are written between the proof and the release were not read
 Our first version refused only when the journal said that an entry was lost, and the test still failed. An entry with no good copy looks like one whose nodes are away, and a reader waits for it. To refuse after any timeout would have kept programs on an executor that has lost the metadata, or whose journal is slow, which are reasons to leave.
 So the entry of the sync is read beside the others. If that one does not come back within 500 ms, nothing can be told, and the program goes as it used to. If it does, the others have 5 s.
 
-**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release`, which was expected to fail, `an_executor_that_can_write_the_journal_and_not_read_it_lets_its_program_go`, and `an_owner_is_told_what_nobody_has_read_and_a_loss_there_calls_a_move_or_new_limits_off`.
+**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release`, which was expected to fail, `a_journal_that_is_too_slow_to_show_a_loss_holds_no_release_up`, and `an_owner_is_told_what_nobody_has_read_and_a_loss_there_calls_a_move_or_new_limits_off`.
 
 **Cost.** Users wait for one more reading of the journal in each move. A release takes a sync and a reading longer before that, or 500 ms if the journal does not answer.
 
