@@ -8,7 +8,7 @@
 
 **Fix.** The properties of such a function are noted at the start, and each is a variable, as a class's static fields are. So the upgrade is refused for `app.locals`, and a dry run proposes `app.locals.history`.
 
-We had feared that Express's own caches would then stop upgrades that pass today. Three things keep that from happening. Its private properties, and those that cannot be read, such as `app.request`, count only if the project assigns them. The functions in its settings count as unchanged. And `app.locals.settings` is `app.settings`, which answers for itself.
+We had feared that Express's own caches would then stop upgrades that pass today. Three things keep that from happening. Its private properties, and those that cannot be read, such as `app.request`, count only if the project assigns them. The functions in its settings count as unchanged. And `app.locals.settings` is `app.settings`, which answers for itself. Our first version still refused a real app that was mounted in another, whose settings inherit from that one's.
 
 In Python, an attribute that the project assigns on a library's module, as in `openai.api_key = key`, is a variable too.
 

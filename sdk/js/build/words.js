@@ -60,12 +60,15 @@ function definitionsIn(tree, all, outside, variables) {
     const target = node.id ?? (node.type === "AssignmentExpression" ? node.left : node.type === "ForOfStatement" ? node.left.declarations?.[0].id : undefined);
     if (node.type === "ExportDefaultDeclaration") texts.push(["default", node]);
     else if (target?.object) texts.push([/^(global(This)?|module|exports)$/.test(target.object.name) ? target.property.name : undefined, node]);
-    else if (target && !/Expression$/.test(node.id ? node.type : "")) texts.push(...namesIn(target).filter((it) => known.has(it)).map((it) => /** @type {[string, Node]} */ ([it, node.type === "ForOfStatement" ? node.right : node])));
+    else if (target && !(node.id && node.type.endsWith("Expression"))) texts.push(...namesIn(target).filter((it) => known.has(it)).map((it) => /** @type {[string, Node]} */ ([it, node.type === "ForOfStatement" ? node.right : node])));
   }
   // What a function stores in it may have been stored only after the start.
   for (const node of outside.filter((it) => /^(Assignment|Call)Expression$/.test(it.type))) texts.push([rootOf(storesInArgument(node) ? node.arguments[0] : (node.left?.object ?? node.callee?.object)), node]);
   /** @type {[string, string[], string[]][]} */
-  const aliases = imports.map((it) => (it.exported ? [it.exported.name, [], [it.local.name]] : [it.local.name, [], [it.imported?.name ?? "default"]]));
+  const aliases = imports.map((it) => {
+    const meant = it.exported ? it.local.name : (it.imported?.name ?? "default");
+    return /** @type {[string, string[], string[]]} */ ([(it.exported ?? it.local).name, [], [meant]]);
+  });
   const modules = new Set([...imports.map((it) => it.local.name), ...all.filter((it) => it.init?.callee?.name === "require").map((it) => it.id.name)]);
   /** @type {[string, string[], string[]][]} */
   const definitions = texts.filter(([name, node]) => name && node).map(([name, node]) => {

@@ -69,10 +69,11 @@ export class Parts {
     return storedOnFunction(value).map(([key, held]) => ({ path: `${name}.${key}`, first: firstOf(`${name}.${key}`), value: held }));
   }
 
-  /** The functions in those are the library's, as its globals are. One that was made after the start is named as a whole. @param {string} name @param {Function} value @returns {Part[]} */
+  /** What cannot be read there is the library's, as its globals are. A function that was made after the start is named as a whole. @param {string} name @param {Function} value @returns {Part[]} */
   #changedOn(name, value) {
-    const stored = this.#storedOn(name, value);
-    if (firstOf(name) !== value) return stored.some((it) => isObject(it.value) || words.assigned.has(it.path.slice(name.length + 1))) ? [{ path: name, first: UNKNOWN, value }] : [];
+    const isAssigned = (/** @type {Part} */ it) => words.assigned.has(it.path.slice(name.length + 1));
+    const stored = this.#storedOn(name, value).filter((it) => !isObject(it.value) || canBeRead(it.value) || isAssigned(it));
+    if (firstOf(name) !== value) return stored.some((it) => isObject(it.value) || isAssigned(it)) ? [{ path: name, first: UNKNOWN, value }] : [];
     return stored.filter((it) => !(this.#inVariables.has(it.value) ? isOriginal(it.first, it.value) : this.#isSame(it, true)));
   }
 

@@ -98,13 +98,13 @@ export const canBeRead = (value) =>
   ArrayBuffer.isView(value) ? value.byteLength <= BYTES_MAX : [Date, URL, RegExp].some((it) => value instanceof it) || isOpen(Object.getPrototypeOf(value));
 
 /**
- * The properties of a library's function that may be the program's state. What is private or cannot be read is the library's, unless the project assigns it.
+ * The properties of a library's function that hold data. What is private is the library's, unless the project assigns it.
  * @param {Function} value @returns {[string, any][]}
  */
 export function storedOnFunction(value) {
   const stored = membersOf(value).filter(([key, it]) => typeof key === "string" && it.enumerable && "value" in it && typeof it.value !== "function");
   const all = stored.map(([key, it]) => /** @type {[string, any]} */ ([key, it.value]));
-  return all.filter(([key, held]) => words.assigned.has(key) || (!key.startsWith("_") && (!isObject(held) || canBeRead(held))));
+  return all.filter(([key]) => words.assigned.has(key) || !key.startsWith("_"));
 }
 
 /** @param {First} first @param {any} value @param {{ members: number, isCut?: boolean }} left @param {number} depth */

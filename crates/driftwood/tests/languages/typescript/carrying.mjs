@@ -342,6 +342,7 @@ const TESTS = {
     await stopped(409, ["`app.locals.title`"], code, { lives: "app.locals.title = ''", keep: ["app.locals.history"] });
     await stopped(409, ["`app.settings`"], code, { lives: "app.settings['mode'] = 1" });
     await stopped(409, ["`app.visits`"], code, { lives: "Object.assign(app, JSON.parse('{\"visits\": 1}'))" });
+    await carried(files("const mounted = express(); Object.setPrototypeOf(mounted.settings, app.settings);"));
     const aliased = files("const history = []; app.locals.history = app.history = history;");
     await carried(aliased, { lives: "history.push(1)", keep: ["history"], check: "assert.deepEqual(app.locals.history, [1])" });
     const late = { ...code, "main.ts": `__driftwood.noteStart(); ${code["main.ts"]}` };
