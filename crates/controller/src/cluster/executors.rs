@@ -131,9 +131,7 @@ impl Cluster {
             {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
-            Report::NotReleased(incarnation) if self.fleet.is_current(boot, incarnation) => {
-                self.handle_not_released(boot, incarnation.program);
-            }
+            Report::NotReleased(incarnation) => self.handle_not_released(boot, incarnation),
             Report::TurnEnded(id) => self.handle_turn_ended(id),
             Report::LookUp(anchor, number, it) => {
                 self.handle_lookup(Asker::Through(boot, anchor), number, it)
@@ -148,7 +146,6 @@ impl Cluster {
             Report::Reviewed(question, answer) => self.handle_reviewed(question, answer),
             Report::Status(..)
             | Report::NotUpgraded(..)
-            | Report::NotReleased(_)
             | Report::Checkpointed { .. }
             | Report::Adopted(..)
             | Report::WroteNothing(_)

@@ -36,9 +36,12 @@ impl Cluster {
         Order::Release(incarnation, program.read_until.max(needed_from.unwrap_or_default()))
     }
 
-    pub(super) fn handle_not_released(&mut self, owner: Boot, id: ProgramId) {
-        if self.fleet.program(id).is_some_and(|it| self.has_ordered_release(it)) {
-            self.refuse_release(id, owner, LACKS_RECORDS);
+    pub(super) fn handle_not_released(&mut self, owner: Boot, incarnation: Incarnation) {
+        let program = self.fleet.program(incarnation.program);
+        if self.fleet.is_current(owner, incarnation)
+            && program.is_some_and(|it| self.has_ordered_release(it))
+        {
+            self.refuse_release(incarnation.program, owner, LACKS_RECORDS);
         }
     }
 
