@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::audit::Object;
 use crate::rewind::Turns;
 use crate::turn::TurnNumber;
-use crate::{KeyId, Lineage, ModuleHash, Position, ProgramId, Span, Spec, Tag};
+use crate::{Epoch, KeyId, Lineage, ModuleHash, Position, ProgramId, Span, Spec, Tag};
 
 /// An executor gives a [`Copying`] up after this long, and the leader asks again.
 pub const COPY_TIMEOUT: Duration = Duration::from_mins(2);
@@ -256,19 +256,6 @@ impl Copying {
     pub fn author(&self) -> ProgramId {
         self.inherited_from.unwrap_or(self.program)
     }
-
-    /// Puts the segment that it has brought among a lineage's `segments`. `current` is the cluster's key.
-    pub fn replace_in(&self, segments: &mut Vec<Segment>, new: Option<Segment>, current: KeyId) {
-        if let Some(new) = new {
-            segments.retain(|it| !self.merged.contains(it) || it.chunks.start < new.chunks.start);
-            segments.insert(segments.partition_point(|it| it.chunks.end <= new.chunks.start), new);
-        }
-        // Those that it has left are lost, and so need no key.
-        segments
-            .iter_mut()
-            .filter(|it| self.merged.contains(it))
-            .for_each(|it| it.key_id = current);
-    }
 }
 
 /// What has come of a [`Copying`].
@@ -278,8 +265,37 @@ pub struct Copied {
     pub segment: Option<Segment>,
     /// About how long the new chunks take to replay.
     pub ran_ms: u64,
-    /// Whether there were more than one segment takes.
-    pub is_partial: bool,
+    /// Set if it has left some for another order: the incarnation and the entry at which those begin.
+    pub rest: Option<(Epoch, Position)>,
+}
+
+impl Copied {
+    /// Puts its segment among those of the lineage that the `order` was for. If it has left a rest, it takes what lies
+    /// before that out of the `spans`. `current` is the cluster's key.
+    pub fn apply(
+        &self,
+        order: &Copying,
+        segments: &mut Vec<Segment>,
+        spans: &mut Vec<Span>,
+        current: KeyId,
+    ) {
+        if let Some((epoch, next)) = self.rest {
+            spans.retain(|it| (it.epoch, it.range().end) >= (epoch, next));
+            spans
+                .iter_mut()
+                .filter(|it| it.epoch == epoch)
+                .for_each(|it| it.from = it.from.max(next));
+        }
+        if let Some(new) = self.segment.clone() {
+            segments.retain(|it| !order.merged.contains(it) || it.chunks.start < new.chunks.start);
+            segments.insert(segments.partition_point(|it| it.chunks.end <= new.chunks.start), new);
+        } else if self.rest.is_some() {
+            return;
+        }
+        // Those that it has left are lost, and so need no key.
+        let left = segments.iter_mut().filter(|it| order.merged.contains(it));
+        left.for_each(|it| it.key_id = current);
+    }
 }
 
 /// Adds closed spans to others, such that no entry is in two.
@@ -298,7 +314,7 @@ pub fn join_spans(spans: &mut Vec<Span>, more: &[Span]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Boot, Checkpoint, Epoch, Position};
+    use crate::{Boot, Checkpoint};
 
     /// Chunk `n` is in entry `n`.
     fn point(start: u64, stored: u64, end: Option<u64>) -> Point {

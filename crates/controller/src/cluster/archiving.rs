@@ -15,9 +15,10 @@ use driftwood_protocol::rewind::Turns;
 use driftwood_protocol::trace::Unread;
 use driftwood_protocol::{Boot, History, KeyId, Lineage, Position, ProgramId, Spec};
 use rand::Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Cluster;
-use super::fleet::Program;
+use super::fleet::{Fitness, Program};
 use super::names::Names;
 use super::policies::recovery;
 use crate::records::{Archive, Key, inherited, to_json};
@@ -387,7 +388,7 @@ impl Cluster {
         if let Some((executor, ..)) = work.under_way.take_if(is_lost) {
             work.handle_failure(executor, "no executor has answered in time".into(), self.now);
         }
-        let has_lost_log = order.spans.iter().any(|it| !is_up(it.log));
+        let has_lost_log = order.spans.first().is_some_and(|it| !is_up(it.log));
         if work.under_way.is_some()
             || self.now < work.rests_until
             || has_lost_log && waited.is_some_and(|it| it < LOST_LOG_WAITS)
@@ -396,10 +397,9 @@ impl Cluster {
         }
         let avoid = work.failure.as_ref().map(|it| it.0);
         let Some(program) = self.fleet.program(order.program) else { return };
-        // Whoever has written the last of them has them in memory.
-        let writer = order.spans.last().map(|it| it.log).filter(|it| Some(*it) != avoid);
-        let reader = || self.place(&recovery::reader(program, avoid)).ok().or(avoid);
-        let executor = writer.filter(|it| self.is_responsive(*it)).or_else(reader);
+        let of_log = order.spans.first().and_then(|it| self.copier_of(it.log, avoid));
+        let executor =
+            of_log.or_else(|| self.place(&recovery::reader(program, avoid)).ok().or(avoid));
         let Some(executor) = executor.filter(|it| self.is_responsive(*it)) else { return };
         if order.inherited_from.is_none() {
             order.spec = self.specs_of(program).find(|it| it.uid == order.uid);
@@ -408,6 +408,16 @@ impl Cluster {
         let work = self.archiving.work.entry(order.program).or_default();
         work.under_way = Some((executor, self.now, order.clone()));
         self.order(executor, Order::CopyRecords(order.into()));
+    }
+
+    /// Its writer has its records in memory. Any other executor must read the log, so all its programs go to the same.
+    fn copier_of(&self, log: Boot, avoid: Option<Boot>) -> Option<Boot> {
+        if Some(log) != avoid && self.is_responsive(log) {
+            return Some(log);
+        }
+        let others = self.fleet.executors().values().filter(|it| Some(it.boot) != avoid);
+        let able = others.filter(|it| it.fitness() <= Fitness::Cordoned).map(|it| it.boot);
+        able.min_by_key(|it| xxh3_64_with_seed(&it.0.to_le_bytes(), log.0))
     }
 
     /// An answer may have been lost with its last connection.

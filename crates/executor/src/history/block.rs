@@ -4,15 +4,20 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::trace::Note;
+use driftwood_protocol::trace::{Note, Unread};
 use driftwood_runtime::notes_in;
 use serde::{Deserialize, Serialize};
+
+use crate::log::batch::Chunk;
 
 /// Compressing this much takes about a tenth of a millisecond, which the path of events can bear.
 const FULL_BYTES: usize = 64 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
 /// A full block, and then the largest chunk.
 const BYTES_MAX: usize = 2 * FULL_BYTES + driftwood_worker::EVENT_BYTES_MAX;
+
+/// No more of one program is read from logs at a time, compressed.
+pub const GATHERED_BYTES_MAX: usize = 64 << 20;
 
 /// Notes, each with the sequence number of its chunk.
 pub type Notes = Vec<(u64, Note)>;
@@ -108,6 +113,57 @@ impl Packer {
             notes: chunks.flat_map(|(at, it)| notes_in(it).map(move |note| (at, note))).collect(),
             ran: self.ran,
         })
+    }
+}
+
+/// Blocks that are being made of chunks from logs.
+pub struct Gathering {
+    blocks: Vec<Block>,
+    bytes: usize,
+    open: Packer,
+    end: u64,
+}
+
+impl Gathering {
+    pub fn of(wanted: Range<u64>) -> Self {
+        let open = Packer::starting_at(wanted.start);
+        Self { blocks: Vec::new(), bytes: 0, open, end: wanted.end }
+    }
+
+    /// Takes it, if it comes next and is wanted.
+    pub fn push(&mut self, Chunk { sequence, records, .. }: &Chunk) -> Result<(), Unread> {
+        let due = self.open.chunks().end;
+        if self.is_complete() || *sequence < due {
+            return Ok(());
+        } else if *sequence > due {
+            return Err(self.lack());
+        }
+        self.open.push(records, Duration::ZERO);
+        if let Some(block) = self.open.take_if_full() {
+            self.bytes += block.bytes();
+            self.blocks.push(block);
+        }
+        Ok(())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.open.chunks().end >= self.end
+    }
+
+    /// Those of its full blocks.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What it means if the logs do not have its next chunk.
+    pub fn lack(&self) -> Unread {
+        Unread::Lost(format!("the journal no longer has chunk {}", self.open.chunks().end))
+    }
+
+    /// They begin where they were wanted, and have no hole.
+    pub fn finish(mut self) -> Vec<Block> {
+        self.blocks.extend(self.open.take());
+        self.blocks
     }
 }
 

@@ -5,9 +5,12 @@
 //!               └─ their notes ─────────────────▶ its index ─▶ a listing of turns
 //! ```
 //!
+//! Blocks that no memory has any more are gathered from the logs again, by a `sweep`.
+//!
 //! The leader decides what is copied and kept, and `restore::past` does the reading and writing.
 
 pub mod block;
 pub mod listing;
 pub mod recent;
 pub mod segment;
+pub mod sweep;

@@ -18,8 +18,8 @@ use super::block::{Block, Packer};
 /// All programs together get one part in so many of the executor's memory.
 const MEMORY_PER_KEPT: u64 = 32;
 const KEPT_BYTES_MIN: u64 = 32 << 20;
-/// The leader asks for the last chunks of old code, or of a program that has ended, just after its incarnation.
-const OUTLASTS_INCARNATION_BY: Duration = Duration::from_secs(30);
+/// The leader asks for the last chunks of a program that has moved once its new owner has stored a checkpoint.
+const OUTLASTS_INCARNATION_BY: Duration = Duration::from_secs(90);
 
 type Key = (ProgramId, String);
 

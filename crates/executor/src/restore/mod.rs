@@ -35,6 +35,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 pub use self::error::RestoreError;
+pub use self::past::Copier;
 pub use self::preparation::{Bequest, Preparation};
 use self::replica::cursor_after;
 pub use self::replica::{Cost, Replica, Restored};
@@ -75,9 +76,8 @@ pub struct Restorer {
     /// The way to other holders.
     pub network: (Arc<dyn driftwood_net::Network>, driftwood_protocol::ClusterId),
     pub tails: Tails,
-    pub background_tails: Tails,
     pub recent: Arc<Recent>,
-    pub copying: past::CopyingLimits,
+    pub copier: Copier,
     /// This boot's own.
     pub log: Arc<Log>,
     pub scheduler: Scheduler,

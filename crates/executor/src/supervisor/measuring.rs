@@ -36,7 +36,6 @@ impl Supervisor {
         let reports = self.roster.poll_reports(now, chunks);
         self.report(reports);
         self.ports.restorer.tails.expire();
-        self.ports.restorer.background_tails.expire();
         self.ports.restorer.recent.expire();
         let lapsed = self.replays.handle_tick();
         self.report(lapsed);

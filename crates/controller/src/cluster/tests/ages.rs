@@ -51,7 +51,7 @@ pub fn aged(points: usize, seed: u64, now_ms: u64) -> Archive {
             key_id: KeyId(1),
             under: None,
         };
-        let copied = Copied { segment: Some(segment), ran_ms: 3_900, is_partial: false };
+        let copied = Copied { segment: Some(segment), ran_ms: 3_900, rest: None };
         archive.handle_copied(&order, copied, KeyId(0), now_ms);
     }
     archive.trim(Some(WEEK), &History::default(), now_ms);

@@ -71,7 +71,7 @@ pub fn answer_after(world: &mut World, failure: Option<Unread>, ran_ms: u64) -> 
             key_id: world.nodes[name].vitals.keys.writes,
             under: Some(order.program).filter(|it| *it != order.author()),
         };
-        let copied = Copied { segment: Some(segment), ran_ms, is_partial: false };
+        let copied = Copied { segment: Some(segment), ran_ms, rest: None };
         let outcome = failure.clone().map_or(Ok(copied), Err);
         world.report(name, Report::RecordsCopied(order.program, order.ticket, outcome));
     }

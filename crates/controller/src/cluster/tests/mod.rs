@@ -3,6 +3,7 @@
 mod ages;
 mod anchors;
 mod archiving;
+mod archiving_after_moves;
 mod audit;
 mod backups;
 mod changes;

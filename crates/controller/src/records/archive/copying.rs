@@ -71,9 +71,10 @@ impl Archive {
             self.points.iter().position(is_its).filter(|_| order.serial == self.next_serial);
         let Some(index) = index else { return };
         self.next_serial += u64::from(copied.segment.is_some());
-        let is_complete = !order.spans.is_empty() && !copied.is_partial;
+        let is_complete = !order.spans.is_empty() && copied.rest.is_none();
         let is_empty = self.points.change(index, |kept| {
-            order.replace_in(&mut kept.point.lineage.segments, copied.segment, current);
+            let Lineage { segments, spans, .. } = &mut kept.point.lineage;
+            copied.apply(order, segments, spans, current);
             if !order.spans.is_empty() {
                 kept.ran_ms = kept.ran_ms.saturating_add(copied.ran_ms);
                 kept.uncopied_since_ms = now_ms;

@@ -35,8 +35,8 @@ pub fn place_of(order: &Copying, parent: &Parent) -> Option<usize> {
 pub fn handle_copied(parent: &mut Parent, order: &Copying, copied: &Copied, current: KeyId) {
     let place = place_of(order, parent);
     if let Some((_, segments, spans)) = place.and_then(|it| parent.stretches_mut().nth(it)) {
-        order.replace_in(segments, copied.segment.clone(), current);
-        spans.retain(|_| order.spans.is_empty() || copied.is_partial);
+        copied.apply(order, segments, spans, current);
+        spans.retain(|_| order.spans.is_empty() || copied.rest.is_some());
     }
 }
 

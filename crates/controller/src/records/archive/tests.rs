@@ -34,7 +34,7 @@ fn copied(order: &Copying, bytes: u64, ran_ms: u64, key_id: KeyId) -> Copied {
         key_id,
         under: None,
     };
-    Copied { segment: Some(segment), ran_ms, is_partial: false }
+    Copied { segment: Some(segment), ran_ms, rest: None }
 }
 
 /// Returns how many bytes that has written.

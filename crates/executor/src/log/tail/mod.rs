@@ -98,7 +98,6 @@ struct Kept {
 pub struct Tails {
     journal: Journal,
     scheduler: Scheduler,
-    work: Work,
     budget: Arc<Budget>,
     kept: Mutex<VecDeque<Kept>>,
     lookahead: Lookahead,
@@ -112,22 +111,11 @@ impl Tails {
         Self {
             journal,
             scheduler,
-            work: Work::Restore,
             budget,
             kept: Mutex::default(),
             lookahead: Lookahead::default(),
             forwarded: Arc::new(Received::new(capacity_bytes)),
         }
-    }
-
-    /// For reads that no user waits for. They take little memory, and only spare cores.
-    pub fn in_background(journal: Journal, scheduler: Scheduler) -> Self {
-        const CAPACITY_BYTES: u64 = 1 << 30;
-        Self { work: Work::History, ..Self::new(journal, scheduler, CAPACITY_BYTES) }
-    }
-
-    pub fn work(&self) -> Work {
-        self.work
     }
 
     /// What `program` wrote to these parts of spans, in order. None may be empty.
@@ -293,14 +281,14 @@ impl Tails {
     ) -> (Arc<Mutex<Readers>>, Task<Segment>) {
         let readers = Arc::new(Mutex::new(Readers { incarnations, is_final: false }));
         let (scheduler, joining) = (self.scheduler.clone(), readers.clone());
-        let (journal, budget, work) = (self.journal.clone(), self.budget.clone(), self.work);
+        let (journal, budget) = (self.journal.clone(), self.budget.clone());
         let segment = spawn(async move {
             let (read, _room) = entries.fetch(&journal, &budget).await?;
             let split = move || {
                 let readers = joining.lock().finalise();
                 Segment::split(entries.log, entries.range.start, &read, &readers)
             };
-            scheduler.run(work, split).await
+            scheduler.run(Work::Restore, split).await
         });
         (readers, segment)
     }

@@ -2,46 +2,59 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::Tag;
 use driftwood_protocol::control::millis;
-use driftwood_protocol::past::{Copied, Copying, Segment};
+use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Segment};
 use driftwood_protocol::trace::{Note, Unread};
+use driftwood_protocol::{Epoch, Position, Tag};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::{Wanted, unread};
+use crate::history::block::{Block, Gathering};
 use crate::history::segment::Contents;
+use crate::history::sweep::{Sweeper, Swept};
 use crate::restore::Restorer;
 use crate::scheduler::Work;
 
 /// Logs do not say how long a guest ran. It has been checkpointed after this long at the latest.
 const RAN_AT_MOST: Duration = Duration::from_secs(4);
 
-/// Bound the memory that copies take. Those from this executor's memory do not wait behind readings of logs.
-pub struct CopyingLimits {
-    pub(super) log_reads: Semaphore,
+/// So many segments are being written at once, which bounds their memory.
+const WRITES_MAX: usize = 4;
+
+/// What all of an executor's copies share.
+pub struct Copier {
+    sweeper: Sweeper,
     writes: Semaphore,
 }
 
-impl Default for CopyingLimits {
-    fn default() -> Self {
-        Self { log_reads: Semaphore::new(8), writes: Semaphore::new(4) }
+impl Copier {
+    pub fn new(sweeper: Sweeper) -> Self {
+        Self { sweeper, writes: Semaphore::new(WRITES_MAX) }
     }
+}
+
+/// The first of an order's chunks, or all.
+struct Part {
+    blocks: Vec<Block>,
+    /// See [`Copied::rest`].
+    rest: Option<(Epoch, Position)>,
+    has_read_logs: bool,
 }
 
 impl Restorer {
     /// It tries once. `tag` is random.
     pub async fn copy_records(&self, order: &Copying, tag: Tag) -> Result<Copied, Unread> {
-        let &Copying { serial, ref uid, ref spans, from, end, .. } = order;
-        let (program, tails) = (order.author(), &self.background_tails);
-        let found = match (order.inherited_from, end) {
-            // A fork's parent goes on under its uid, and only the spans say where the fork has left it.
-            (Some(_), None) => self.read_blocks(program, spans, from..u64::MAX, tails).await?,
-            _ => self.unstored(Wanted { program, uid, spans, from, end }, tails).await?,
-        };
+        let &Copying { serial, ref uid, ref spans, from, .. } = order;
+        let (program, found) = (order.author(), self.first_part(order).await?);
         let measured: Duration = found.blocks.iter().map(|it| it.ran).sum();
         let ran_ms = millis(if found.has_read_logs { measured + RAN_AT_MOST } else { measured });
+        let mut copied = Copied { segment: None, ran_ms, rest: found.rest };
+        if found.blocks.is_empty() && found.rest.is_some() {
+            return Ok(copied);
+        }
 
-        let _turn = self.copying.writes.acquire().await;
+        let _turn = self.copier.writes.acquire().await;
         for segment in &order.checked {
             self.layers.meters.store_requests.add(1);
             let first_byte = self.layers.cache.store().get_part(&segment.key(program), 0..1).await;
@@ -52,7 +65,6 @@ impl Restorer {
             contents.notes.append(&mut block.notes);
             contents.blocks.push(block);
         }
-        let mut copied = Copied { segment: None, ran_ms, is_partial: found.is_partial };
         let chunks = match contents.blocks.first().zip(contents.blocks.last()) {
             Some((first, last)) => first.chunks.start..last.chunks.end,
             None if spans.is_empty() && !is_last_lost => from..from,
@@ -94,6 +106,61 @@ impl Restorer {
         }
         copied.segment = Some(segment);
         Ok(copied)
+    }
+
+    /// What this executor's memory has, or else the first of the logs. Any other log is read more cheaply elsewhere:
+    /// by its writer, or together with its other programs.
+    async fn first_part(&self, order: &Copying) -> Result<Part, Unread> {
+        let &Copying { ref uid, ref spans, from, end, .. } = order;
+        let wanted = Wanted { program: order.author(), uid, spans, from, end };
+        // A fork's parent goes on under its uid, and only the spans say where the fork has left it.
+        if order.inherited_from.is_some() && end.is_none() {
+            return self.sweep(&wanted, Vec::new(), None).await;
+        }
+        let (last, until) = self.last_in_memory(&wanted, Work::History).await;
+        if until.is_none_or(|it| from < it) {
+            let (blocks, epoch, written) = self.in_memory(&wanted, Work::History).await;
+            let has_all = blocks.first().map_or(written <= from, |it| it.chunks.start == from);
+            // The program has moved on, so that incarnation's chunks are all there, and durable.
+            let mut later = spans.iter().skip_while(|it| it.epoch != epoch);
+            if let Some(next) = later.find(|it| it.epoch > epoch).filter(|_| has_all) {
+                return Ok(Part {
+                    blocks,
+                    rest: Some((next.epoch, next.from)),
+                    has_read_logs: false,
+                });
+            }
+        }
+        self.sweep(&wanted, last, until).await
+    }
+
+    /// Reads the first log for the chunks `until` the `last`, and adds those if it gets that far.
+    async fn sweep(
+        &self,
+        wanted: &Wanted<'_>,
+        last: Vec<Block>,
+        until: Option<u64>,
+    ) -> Result<Part, Unread> {
+        let mut gathering = Gathering::of(wanted.from..until.unwrap_or(u64::MAX));
+        let (deadline, mut rest) = (Instant::now() + COPY_TIMEOUT / 2, None);
+        for span in wanted.spans {
+            let mut next = span.from;
+            if span.log == wanted.spans[0].log && !gathering.is_complete() {
+                Swept { gathering, next } =
+                    self.copier.sweeper.read(wanted.program, span, gathering, deadline).await?;
+            }
+            if next < span.range().end && !gathering.is_complete() {
+                rest = Some((span.epoch, next));
+                break;
+            }
+        }
+        if rest.is_none() && until.is_some() && !gathering.is_complete() {
+            return Err(gathering.lack());
+        }
+        let mut blocks = self.scheduler.run(Work::History, || gathering.finish()).await;
+        let has_read_logs = !blocks.is_empty();
+        blocks.extend(last.into_iter().filter(|_| rest.is_none()));
+        Ok(Part { blocks, rest, has_read_logs })
     }
 
     /// What the order's earlier segments have, as far back as none is lost, and whether the last is.

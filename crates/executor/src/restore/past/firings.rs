@@ -59,7 +59,7 @@ impl Restorer {
                 Source::Spans(from) if from <= due => loop {
                     let (uid, spans, from) = (&point.uid, &point.lineage.spans, search.next.chunks);
                     let wanted = Wanted { program, uid, spans, from, end: point.end };
-                    let found = self.unstored(wanted, &self.tails).await?;
+                    let found = self.unstored(wanted).await?;
                     self.search_blocks(search, past, found.blocks).await?;
                     if !found.is_partial {
                         break;

@@ -5,10 +5,8 @@ mod firings;
 mod transcript;
 mod turns;
 
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_checkpoint::Error;
@@ -19,21 +17,19 @@ use driftwood_protocol::trace::Unread;
 use driftwood_protocol::{Boot, Epoch, Lineage, Position, ProgramId, Span, Spec};
 use futures::{Stream, StreamExt, stream};
 
-pub use self::copying::CopyingLimits;
+pub use self::copying::Copier;
 use super::Restorer;
-use crate::history::block::{Block, Packer};
+use crate::history::block::{Block, GATHERED_BYTES_MAX, Gathering};
 use crate::history::segment::Contents;
 use crate::log::batch::Chunk;
 use crate::log::demand::Demand;
-use crate::log::tail::{ReadError, Stretch, Tails};
+use crate::log::tail::{ReadError, Stretch};
 use crate::retry::retry;
 use crate::scheduler::Work;
 
 /// What chunks from a segment are replayed under. It has no log, and comes before every incarnation.
 const STORED: Span =
     Span { epoch: Epoch(0), log: Boot(0), from: Position(0), to: Some(Position(0)) };
-/// No more is read from logs at a time, compressed.
-const BLOCKS_BYTES_MAX: usize = 64 << 20;
 
 /// Some of one program's chunks.
 struct Wanted<'a> {
@@ -46,13 +42,11 @@ struct Wanted<'a> {
     end: Option<u64>,
 }
 
-#[derive(Default)]
 struct Found {
     /// They begin where they were wanted, and have no hole.
     blocks: Vec<Block>,
     /// Whether there are more.
     is_partial: bool,
-    has_read_logs: bool,
 }
 
 impl Restorer {
@@ -143,91 +137,60 @@ impl Restorer {
         self.scheduler.run(Work::Restore, unpack).await.ok_or(damaged(Unreadable::Damaged))
     }
 
-    /// Chunks that no segment has yet. What has been written here is not read from the logs.
-    async fn unstored(&self, wanted: Wanted<'_>, tails: &Tails) -> Result<Found, Unread> {
-        let Wanted { program, uid, spans, from, end } = wanted;
-        let (recent, range) = (self.recent.clone(), from..end.unwrap_or(u64::MAX));
-        let (uid, last_epoch) = (uid.to_owned(), spans.last().map(|it| it.epoch));
-        let look = move || {
-            let (blocks, epoch, written) = recent.get(program, &uid, &range);
-            let mut blocks = Vec::from_iter(blocks.into_iter().filter_map(|it| it.within(&range)));
-            let is_last = end.is_none() && Some(epoch) >= last_epoch;
-            if !is_last && blocks.last().map(|it| it.chunks.end) != end {
-                blocks.clear();
+    /// Chunks that no segment has yet, for somebody who waits. What has been written here is not read from the logs.
+    async fn unstored(&self, wanted: Wanted<'_>) -> Result<Found, Unread> {
+        let (here, until) = self.last_in_memory(&wanted, Work::Restore).await;
+        let mut gathering = Gathering::of(wanted.from..until.unwrap_or(u64::MAX));
+        let spans = wanted.spans.iter().filter(|it| it.to.is_some() && !it.range().is_empty());
+        let spans = Vec::from_iter(spans.map(|it| (*it, it.range())));
+        let stretches = self.tails.read_spans(wanted.program, spans, false, Demand::default());
+        let mut stretches = pin!(stretches);
+        while !gathering.is_complete() {
+            if gathering.bytes() >= GATHERED_BYTES_MAX {
+                return Ok(Found { blocks: gathering.finish(), is_partial: true });
             }
-            (blocks, is_last && written == from)
-        };
-        let (here, has_none) = self.scheduler.run(tails.work(), look).await;
+            let chunks = match stretches.next().await {
+                Some((_, stretch)) => stretch.map_err(|it| Unread::Lost(it.to_string()))?.chunks,
+                None if until.is_some() => return Err(gathering.lack()),
+                None => break,
+            };
+            if !chunks.is_empty() {
+                let pack = move || {
+                    chunks.iter().try_for_each(|it| gathering.push(&it.1)).map(|()| gathering)
+                };
+                gathering = self.scheduler.run(Work::Restore, pack).await?;
+            }
+        }
+        Ok(Found { blocks: [gathering.finish(), here].concat(), is_partial: false })
+    }
+
+    /// The last of the `wanted` chunks, as far back as they have been written here. With them, the number up to which
+    /// the logs must be read, if that is known.
+    async fn last_in_memory(&self, wanted: &Wanted<'_>, work: Work) -> (Vec<Block>, Option<u64>) {
+        let &Wanted { spans, from, end, .. } = wanted;
+        let (mut here, epoch, written) = self.in_memory(wanted, work).await;
+        let is_last = end.is_none() && Some(epoch) >= spans.last().map(|it| it.epoch);
+        if !is_last && here.last().map(|it| it.chunks.end) != end {
+            here.clear();
+        }
         if end.is_none() && !here.is_empty() {
             self.log.sync().await;
         }
+        let has_none = is_last && written == from;
         let until = here.first().map(|it| it.chunks.start).or(end).or(has_none.then_some(from));
-        let mut found =
-            self.read_blocks(program, spans, from..until.unwrap_or(u64::MAX), tails).await?;
-        let reached = found.blocks.last().map_or(from, |it| it.chunks.end);
-        if !found.is_partial && until.is_some_and(|it| reached < it) {
-            return Err(Unread::Lost(format!("the journal no longer has chunk {reached}")));
-        }
-        found.blocks.extend(here.into_iter().filter(|_| !found.is_partial));
-        Ok(found)
+        (here, until)
     }
 
-    async fn read_blocks(
-        &self,
-        program: ProgramId,
-        spans: &[Span],
-        wanted: Range<u64>,
-        tails: &Tails,
-    ) -> Result<Found, Unread> {
-        if wanted.is_empty() {
-            return Ok(Found::default());
-        }
-        let is_background = tails.work() == Work::History;
-        let _turn = if is_background { self.copying.log_reads.acquire().await.ok() } else { None };
-        let spans = spans.iter().filter(|it| it.to.is_some() && !it.range().is_empty());
-        let spans = Vec::from_iter(spans.map(|it| (*it, it.range())));
-        let (mut found, mut packer, mut bytes) =
-            (Found::default(), Packer::starting_at(wanted.start), 0);
-        let mut stretches = pin!(tails.read_spans(program, spans, false, Demand::default()));
-        while packer.chunks().end < wanted.end
-            && !found.is_partial
-            && let Some((_, stretch)) = stretches.next().await
-        {
-            let (chunks, wanted) =
-                (stretch.map_err(|it| Unread::Lost(it.to_string()))?.chunks, wanted.clone());
-            if chunks.is_empty() {
-                continue;
-            }
-            let pack = move || pack(packer, &chunks, wanted.end);
-            let blocks;
-            (packer, blocks) = self.scheduler.run(tails.work(), pack).await?;
-            bytes += blocks.iter().map(Block::bytes).sum::<usize>();
-            found.blocks.extend(blocks);
-            found.is_partial = bytes >= BLOCKS_BYTES_MAX && packer.chunks().end < wanted.end;
-        }
-        found.blocks.extend(packer.take());
-        found.has_read_logs = !found.blocks.is_empty();
-        Ok(found)
+    /// As [`Recent::get`](crate::history::recent::Recent::get), with no chunk but those that are `wanted`.
+    async fn in_memory(&self, wanted: &Wanted<'_>, work: Work) -> (Vec<Block>, Epoch, u64) {
+        let (recent, program, uid) = (self.recent.clone(), wanted.program, wanted.uid.to_owned());
+        let range = wanted.from..wanted.end.unwrap_or(u64::MAX);
+        let look = move || {
+            let (blocks, epoch, written) = recent.get(program, &uid, &range);
+            (blocks.into_iter().filter_map(|it| it.within(&range)).collect(), epoch, written)
+        };
+        self.scheduler.run(work, look).await
     }
-}
-
-/// Adds those of `chunks` that come next, up to `end`, and returns the blocks that they have filled.
-fn pack(
-    mut packer: Packer,
-    chunks: &[(Position, Chunk)],
-    end: u64,
-) -> Result<(Packer, Vec<Block>), Unread> {
-    let mut blocks = Vec::new();
-    for (_, Chunk { sequence, records, .. }) in chunks {
-        let due = packer.chunks().end;
-        if due < end && *sequence > due {
-            return Err(Unread::Lost(format!("the journal no longer has chunk {due}")));
-        } else if due < end && *sequence == due {
-            packer.push(records, Duration::ZERO);
-            blocks.extend(packer.take_if_full());
-        }
-    }
-    Ok((packer, blocks))
 }
 
 fn unread(error: Error) -> Unread {

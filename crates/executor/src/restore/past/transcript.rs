@@ -57,7 +57,7 @@ impl Restorer {
         while let Some(Range { start: from, end }) = reading.rest() {
             let (uid, spans) = (&spec.uid, &lineage.spans);
             let wanted = Wanted { program: spec.id, uid, spans, from, end: Some(end) };
-            let found = self.unstored(wanted, &self.tails).await?;
+            let found = self.unstored(wanted).await?;
             self.replay_blocks(&spec, &mut reading, found.blocks).await?;
         }
 

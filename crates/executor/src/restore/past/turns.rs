@@ -104,7 +104,7 @@ impl Restorer {
             loop {
                 let (uid, spans) = (&point.uid, &point.lineage.spans);
                 let wanted = Wanted { program, uid, spans, from: chunks.end, end: point.end };
-                let found = self.unstored(wanted, &self.tails).await?;
+                let found = self.unstored(wanted).await?;
                 chunks.end = found.blocks.last().map_or(chunks.end, |it| it.chunks.end);
                 notes.extend(found.blocks.into_iter().flat_map(|it| it.notes));
                 if !found.is_partial {
