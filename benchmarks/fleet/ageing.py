@@ -10,6 +10,7 @@ The points are real, and each has its checkpoint and its segment. They are short
 
 import random
 import tempfile
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -20,9 +21,10 @@ from typing import Any
 KEEP = "7d"
 # One rack for all, so that standbys are outside it, and stay when the programs leave.
 NURSERY_RACK = "nursery"
-SAMPLED_PER_APP = 5
+SAMPLED_PER_APP = 3
 TRIES = 30
-LOOKS_PER_CHECKPOINT = 8
+LOOKS_PER_CHECKPOINT = 6
+REVISIONS_PER_CHECKPOINT = 3
 # The sample may be quicker than the rest.
 SPARE_POINTS = 2
 
@@ -76,29 +78,49 @@ def revise(api: Api, app: App, spec: dict[str, Any]) -> None:
         api.cli("deploy", str(file))
 
 
-def age_app(api: Api, app: App, points: int, checkpoint_ms: int, deadline: float) -> int:
-    """The API lists no points, so it counts the revisions under which all of a sample have stored a checkpoint."""
-    sample = [api.ask(f"programs/{it}") for it in random.sample(app.programs, min(SAMPLED_PER_APP, len(app.programs)))]
-    spec = api.ask(f"programs/{sample[0]['name']}/past")["spec"]
+class Count:
+    """Of one program's points. The API lists none, so it counts the checkpoints that it sees under another revision."""
 
-    def look(programs: list[Any]) -> list[tuple[Any, Any]]:
-        """One that has left the nursery no longer counts."""
-        pairs = ((it, api.ask(f"programs/{it['name']}")) for it in programs)
-        return [(before, now) for before, now in pairs if now["epoch"] == before["epoch"]]
+    def __init__(self, program: Any) -> None:
+        self.points, self.last = 0, program
+        # When its latest checkpoint was first seen.
+        self.revision = program["revision"]
+        self.has_left = False
 
-    for made in range(points):
-        revise(api, app, spec)
-        pairs = look(sample)
-        if any(now["revision"] == before["revision"] for before, now in pairs):
-            raise SystemExit(f"error: the lab has deployed {app.name} with other limits or rules than `manifest` has")
-        sample = waiting = [now for _, now in pairs]
-        while waiting and time.time() < deadline:
-            time.sleep(checkpoint_ms / 1000 / LOOKS_PER_CHECKPOINT)
-            checkpoint = lambda it: it["history"]["latest"]["checkpoint"]  # noqa: E731
-            waiting = [before for before, now in look(waiting) if checkpoint(now) == checkpoint(before)]
-        if waiting or not sample:
-            return made
-    return points
+    def look(self, api: Api) -> None:
+        now = api.ask(f"programs/{self.last['name']}")
+        if now["history"]["latest"]["checkpoint"] != self.last["history"]["latest"]["checkpoint"]:
+            self.points += self.revision not in [self.last["revision"], now["revision"]]
+            self.revision = now["revision"]
+        self.has_left |= now["epoch"] != self.last["epoch"]
+        self.last = now
+
+
+def age_app(api: Api, app: App, points: int, checkpoint_s: float, deadline: float) -> int:
+    """A program that leaves the nursery no longer counts."""
+    sample = random.sample(app.programs, min(SAMPLED_PER_APP, len(app.programs)))
+    counts, least = [Count(api.ask(f"programs/{it}")) for it in sample], 0
+    spec, enough = api.ask(f"programs/{sample[0]}/past")["spec"], threading.Event()
+
+    def keep_revising() -> None:
+        due = time.time()
+        while not enough.wait(max(0, due - time.time())):
+            due = time.time() + checkpoint_s / REVISIONS_PER_CHECKPOINT
+            revise(api, app, spec)
+
+    with ThreadPoolExecutor() as pool:
+        revising = pool.submit(keep_revising)
+        try:
+            while counts and least < points and time.time() < deadline and not revising.done():
+                time.sleep(checkpoint_s / LOOKS_PER_CHECKPOINT)
+                for count in counts:
+                    count.look(api)
+                least = min(it.points for it in counts)
+                counts = [it for it in counts if not it.has_left]
+        finally:
+            enough.set()
+    revising.result()
+    return least
 
 
 def read_oldest_turn(api: Api, program: str) -> None:
@@ -111,7 +133,7 @@ def age(api: Api, apps: list[App], points: int, checkpoint_ms: int, limit_s: flo
     """Returns how many points the sampled programs have at least. That is fewer than was asked for if time ran out."""
     began = time.time()
     with ThreadPoolExecutor(len(apps)) as pool:
-        made = list(pool.map(lambda it: age_app(api, it, points + SPARE_POINTS, checkpoint_ms, began + limit_s), apps))
+        made = list(pool.map(lambda it: age_app(api, it, points + SPARE_POINTS, checkpoint_ms / 1000, began + limit_s), apps))
     say(f"the samples have {made} points after {time.time() - began:.0f} s")
     read_oldest_turn(api, apps[0].programs[0])
     return min(made)
