@@ -55,7 +55,7 @@ struct Reader {
 struct Sweep {
     log: Boot,
     readers: Vec<Reader>,
-    /// It shrinks when a read finds damage, until that is down to one entry, which not every reader may need.
+    /// It shrinks when a read fails, until that is down to one entry, which not every reader may need.
     entries_per_read: u64,
 }
 
@@ -82,10 +82,8 @@ impl Sweep {
                 Ok(decoded) => decoded,
                 Err(why) => {
                     let log = self.log;
-                    self.fail_at(
-                        position,
-                        &format!("entry {position} of log {log} cannot be read: {why}"),
-                    );
+                    let why = format!("entry {position} of log {log} cannot be read: {why}");
+                    self.fail_at(position, &Unread::Lost(why));
                     continue;
                 }
             };
@@ -111,17 +109,18 @@ impl Sweep {
             .min(written_for / TIMES_AS_FAST)
     }
 
-    /// Some entry of this `range` is gone for good.
-    fn handle_loss(&mut self, range: &Range<Position>, why: &str) {
+    /// Some entry of this `range` cannot be had. Even if that may pass, nobody waits for it: all who are further
+    /// ahead would have to wait too.
+    fn handle_failure(&mut self, range: &Range<Position>, why: &Unread) {
         match range.end.0 - range.start.0 {
             1 => self.fail_at(range.start, why),
             count => self.entries_per_read = count / 2,
         }
     }
 
-    fn fail_at(&mut self, position: Position, why: &str) {
+    fn fail_at(&mut self, position: Position, why: &Unread) {
         let affected = self.readers.iter_mut().filter(|it| it.wants(position));
-        affected.for_each(|it| it.failure = Some(Unread::Lost(why.to_owned())));
+        affected.for_each(|it| it.failure = Some(why.clone()));
     }
 
     fn bytes(&self) -> usize {

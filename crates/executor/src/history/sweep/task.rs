@@ -49,7 +49,7 @@ impl Sweeper {
     }
 
     /// Adds what `program` wrote to a closed `span`. It may stop short of that at the `deadline`, or for lack of
-    /// memory. It waits out any outage of the journal.
+    /// memory.
     pub async fn read(
         &self,
         program: ProgramId,
@@ -122,11 +122,12 @@ impl Task {
                 began + pace
             }
             Err(error @ Error::Unavailable(_)) => {
-                tracing::warn!(%log, %error, "waiting for the journal");
+                sweep.handle_failure(&range, &Unread::Unavailable(error.to_string()));
                 Instant::now() + RETRY
             }
             Err(error) => {
-                sweep.handle_loss(&range, &format!("log {log} cannot be read: {error}"));
+                let why = Unread::Lost(format!("log {log} cannot be read: {error}"));
+                sweep.handle_failure(&range, &why);
                 began
             }
         };

@@ -48,12 +48,12 @@ fn join(sweep: &mut Sweep, program: u64, entries: Range<u64>, deadline: Instant)
     answered
 }
 
-/// Returns how many entries it has read, and how long that takes. An empty entry is one that the journal has lost.
+/// Returns how many entries it has read, and how long that takes. An empty entry is one that no journal node can give.
 fn step(sweep: &mut Sweep, log: &[Bytes], now: Instant) -> (usize, Duration) {
     let Some(range) = sweep.next_read() else { return (0, Duration::from_millis(100)) };
     let read = &log[usize::try_from(range.start.0).unwrap()..usize::try_from(range.end.0).unwrap()];
     let took = if read.iter().any(Bytes::is_empty) {
-        sweep.handle_loss(&range, "it is lost");
+        sweep.handle_failure(&range, &Unread::Unavailable("no node has it".into()));
         Duration::ZERO
     } else {
         sweep.handle_entries(range.start, read)
