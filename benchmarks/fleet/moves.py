@@ -175,7 +175,7 @@ def age(kit: Kit, logs: Path, racks: list[str], unaged: list[str], points: int, 
     set_cordons(kit, "uncordon", [it for it in kit.executors if it not in homes])
     set_cordons(kit, "cordon", kit.nodes("nursery"))
     nursery = kit.nodes("nursery")
-    inside = [it["name"] for it in kit.programs(usage=False) if it["executor"] in nursery]
+    inside = [it["name"] for it in api_of(kit).ask("programs?urls=false") if it["executor"] in nursery]
     aged = set(random.sample(inside, min(count, len(inside))) if unaged else names)
     say(f"{len(inside)} programs are in the nursery")
 
