@@ -77,7 +77,7 @@ Later measurements are [at the end](#what-has-been-shown).
 ## What is left
 
 - The simulation once could not retire a key beside a long sleeper with a history. It did not recur, and was not explained.
-- After a failover or a move, each program reads its last minutes from the old log by itself, in the background. Programs of one heir share that only if they happen to checkpoint together.
+- After a failover or a move, each program reads its last minutes from the old log by itself, in the background. Programs of one heir share that only if they happen to checkpoint together. [That has been mended](reading-a-lost-log-once.md).
 - A checkpoint costs two commits of the program's record instead of one, and a record with 64 points is about 60 KB before compression.
 - A fork's first point begins at its first checkpoint. A turn that it began before then is listed, and can be read only while recovery keeps its parent's past.
 - Turns from before a change of limits are listed under the new revision, back to the last checkpoint.
