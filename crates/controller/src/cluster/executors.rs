@@ -53,11 +53,7 @@ impl Cluster {
     pub(super) fn review_executors(&mut self) {
         for executor in self.fleet.executors_mut() {
             let paused_percent = self.detector.paused_percent(executor.boot);
-            executor.history.handle_tick(
-                &executor.vitals.pressure,
-                executor.awake(),
-                paused_percent,
-            );
+            executor.history.handle_tick(&executor.vitals, executor.awake(), paused_percent);
             executor.arrivals.handle_tick(self.now);
             executor.note_fitness(self.now);
             executor.history.was_slow =

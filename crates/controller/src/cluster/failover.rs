@@ -148,7 +148,17 @@ impl Cluster {
             self.detector.is_slow(it.boot)
                 && !matches!(self.detector.verdict(it.boot), Verdict::Failed(_))
         });
-        Some(slow.find(|it| slowness::is_worth_a_failover(it, &self.fleet, self.now))?.boot)
+        Some(
+            slow.find(|it| {
+                slowness::is_worth_a_failover(
+                    it,
+                    &self.policies.slow_machines,
+                    &self.fleet,
+                    self.now,
+                )
+            })?
+            .boot,
+        )
     }
 
     pub(super) fn evict_the_accused(&mut self) {
@@ -158,6 +168,9 @@ impl Cluster {
                 self.suspect(boot);
             } else if ending == Ending::Lost(Cause::Silent) {
                 self.policies.load_sharing.handle_silence(&self.name_of(boot), self.now);
+                if let Some(executor) = self.fleet.executor(boot) {
+                    self.policies.slow_machines.handle_silence(executor, self.now);
+                }
             }
             self.evict_as(boot, ending);
         }

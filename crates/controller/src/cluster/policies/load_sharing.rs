@@ -1,19 +1,24 @@
-//! Moves programs from an executor that is near its limit to those with less load, and to one that has just joined,
+//! Moves programs from an executor that is near its limit until it has room again, and to one that has just joined
 //! until the loads are even.
+//!
+//! Most trouble passes, as when a host takes a part of a machine for some seconds. So an executor gives no more than
+//! it must, gives to the programs' standbys, which read neither the store nor the log, and is not filled again soon.
 //!
 //! A move counts at both ends as soon as it is granted. So the next need not wait for a measurement, and as many
 //! are under way as the placer allows. A program is taken to need the mean of its owner's that are awake, since
 //! what it used a moment ago shows only whether it was in a turn.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::pressure::SPARE_LOAD;
 
 use super::shedding::may_shed_for_cpu;
-use crate::cluster::fleet::{Activity, Executor, Fitness, Fleet, ROOMY_PERCENT, SHED_PERCENT};
+use crate::cluster::fleet::{
+    Activity, Executor, Fitness, Fleet, Program, ROOMY_PERCENT, SHED_PERCENT,
+};
 use crate::cluster::placer::{self, Needs, Room, Wish};
 use crate::view::Ending;
 
@@ -22,8 +27,14 @@ use crate::view::Ending;
 const FILLED_LOAD: f64 = 1.1;
 /// An executor begins to give when another has under this share of its load, since a smaller gap is noise.
 const BEGINS_UNDER: f64 = 0.9;
-/// It goes on until none is under this.
+/// It goes on until none is under this, or until it has room again.
 const ENDS_AT: f64 = 0.95;
+/// An overloaded executor gives at once, but only until it keeps up.
+const KEEPING_UP_LOAD: f64 = 0.9;
+/// One that stays near its limit gives until it has cores to spare.
+const RELIEVED_LOAD: f64 = 0.75;
+/// For this long after that, it takes programs only from one that is overloaded and has nobody else.
+const SPARED_FOR: Duration = Duration::from_secs(60);
 /// For this long, an executor that has joined gets programs even from those that have room to spare.
 const NEW_FOR: Duration = Duration::from_secs(60);
 /// Those that came within this of the first are not new, but began the cluster or this leader's term with it.
@@ -45,6 +56,8 @@ const STAYS_IN_CROWD_FOR: Duration = GIVES_FOR;
 #[derive(Default)]
 pub struct LoadSharing {
     givers: BTreeMap<Boot, Giving>,
+    /// When executors that were near their limit last gave a program, if that was lately.
+    relieved_at: BTreeMap<Boot, Duration>,
     /// The executors that have just joined, and may take programs.
     newcomers: Vec<Boot>,
     /// By name, until when an executor's last eviction for silence is remembered, and whether that was a repeat.
@@ -57,9 +70,9 @@ pub struct LoadSharing {
 #[derive(Default)]
 struct Giving {
     until: Duration,
-    /// Whether it has been near its limit. Any other gives only to newcomers, or one of those would set a whole
-    /// fleet moving.
-    is_to_anybody: bool,
+    /// The load at which it has room again, if it has lacked that. Any other gives only to newcomers, or one of
+    /// those would set a whole fleet moving.
+    down_to: Option<f64>,
 }
 
 impl LoadSharing {
@@ -88,15 +101,19 @@ impl LoadSharing {
         });
         self.newcomers = newcomers.into_iter().map(|it| it.boot).collect();
         for it in fleet.executors().values() {
-            let (load, is_near_capacity) =
-                (it.history.load_with(0.0), it.history.is_near_capacity());
-            let least = if is_near_capacity { of_all } else { of_new };
+            let lasting = it.history.is_near_capacity().then_some(RELIEVED_LOAD);
+            let down_to = lasting.or(is_overloaded(it).then_some(KEEPING_UP_LOAD));
+            let (load, least) = match down_to {
+                Some(_) => (it.history.load_to_relieve(), of_all),
+                None => (it.history.load_with(0.0), of_new),
+            };
             if load >= IDLE_LOAD && least < load * BEGINS_UNDER {
                 let giving = self.givers.entry(it.boot).or_default();
                 giving.until = now + GIVES_FOR;
-                giving.is_to_anybody |= is_near_capacity;
+                giving.down_to = giving.down_to.into_iter().chain(down_to).reduce(f64::min);
             }
         }
+        self.relieved_at.retain(|_, at| now < *at + SPARED_FOR);
         self.givers.retain(|_, giving| now < giving.until);
         let mut givers = Vec::from_iter(self.givers.keys().filter_map(|it| fleet.executor(*it)));
         givers.sort_by(|one, other| by_load(other, one, 0.0));
@@ -104,63 +121,102 @@ impl LoadSharing {
     }
 
     pub fn handle_move(&mut self, giver: Boot, now: Duration) {
-        self.givers.entry(giver).and_modify(|it| it.until = now + GIVES_FOR);
+        let Some(giving) = self.givers.get_mut(&giver) else { return };
+        giving.until = now + GIVES_FOR;
+        self.relieved_at.extend(giving.down_to.map(|_| (giver, now)));
     }
 
     /// The giver's next move, and how many millicores go with it.
     pub fn next_move(&self, giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish, f64)> {
-        match self.givers.get(&giver.boot)?.is_to_anybody {
-            true => {
-                let all = fleet.executors().values();
-                next_move(giver, all.filter(|it| !self.unsteady.contains(&it.boot)), fleet, now)
-            }
-            false => next_move(
-                giver,
-                self.newcomers.iter().filter_map(|it| fleet.executor(*it)),
-                fleet,
-                now,
-            ),
+        // One that is short of memory must give its largest programs first.
+        if !giver.is_healthy() || giver.vitals.memory.percent_with(0) >= SHED_PERCENT {
+            return None;
         }
+        let millicores = giver.history.millicores_per_program();
+        let room =
+            Room::new(giver.vitals.memory_bytes / giver.awake().max(1) as u64, ROOMY_PERCENT);
+        let taker = self.taker(giver, room, fleet, now)?;
+        Some((wish(giver, taker, room, fleet, now)?, millicores))
+    }
+
+    fn needs_relief(&self, giver: &Executor) -> bool {
+        let down_to = self.givers.get(&giver.boot).and_then(|it| it.down_to);
+        down_to.is_some_and(|it| giver.history.load_to_relieve() > it)
+    }
+
+    fn taker(&self, giver: &Executor, room: Room, fleet: &Fleet, now: Duration) -> Option<Boot> {
+        let (needs_relief, history) = (self.needs_relief(giver), &giver.history);
+        let load = if needs_relief { history.load_to_relieve() } else { history.load_with(0.0) };
+        let millicores = history.millicores_per_program();
+        let has_room = |it: &&Executor| {
+            it.history.load_with(millicores) < FILLED_LOAD.min(load * ENDS_AT)
+                // A dearer one takes only what a cheap one has no room for.
+                && (load >= SPARE_LOAD || it.price() <= giver.price())
+                && placer::has_place_for_shed(it)
+                && may_take(it)
+                && room.is_on(it)
+        };
+        if !needs_relief {
+            let newcomers = self.newcomers.iter().filter_map(|it| fleet.executor(*it));
+            return Some(
+                newcomers
+                    .filter(has_room)
+                    .min_by(|one, other| by_load(one, other, millicores))?
+                    .boot,
+            );
+        }
+        let standbys = free_programs(giver, fleet, now).flat_map(|it| {
+            it.standbys().iter().map(|it| it.host).filter(|host| it.has_copy_on(*host))
+        });
+        let standbys = BTreeSet::from_iter(standbys);
+        // What speaks against a taker, worst first.
+        let drawbacks = |it: &Executor| {
+            let has_given = self.relieved_at.contains_key(&it.boot);
+            (has_given, !standbys.contains(&it.boot) && !self.newcomers.contains(&it.boot))
+        };
+        let is_full = |it: &Executor| it.history.load_with(millicores) > RELIEVED_LOAD;
+        let takers = fleet.executors().values().filter(|it| {
+            !self.unsteady.contains(&it.boot)
+                && (is_overloaded(giver) || drawbacks(it) == (false, false))
+        });
+        let best = takers.filter(has_room).min_by(|one, other| {
+            let rank = |it| (is_full(it), (!is_full(it)).then(|| drawbacks(it)));
+            rank(one).cmp(&rank(other)).then(by_load(one, other, millicores))
+        });
+        Some(best?.boot)
     }
 }
 
-fn next_move<'a>(
-    giver: &Executor,
-    takers: impl Iterator<Item = &'a Executor>,
-    fleet: &Fleet,
-    now: Duration,
-) -> Option<(Wish, f64)> {
-    // One that is short of memory must give its largest programs first.
-    if !giver.is_healthy() || giver.vitals.memory.percent_with(0) >= SHED_PERCENT {
-        return None;
-    }
-    let (load, millicores) = (giver.history.load_with(0.0), giver.history.millicores_per_program());
-    let bytes = giver.vitals.memory_bytes / giver.awake().max(1) as u64;
-    let room = Room::new(bytes, ROOMY_PERCENT);
-    let takers = takers.filter(|it| {
-        it.history.load_with(millicores) < FILLED_LOAD.min(load * ENDS_AT)
-            // A dearer one takes only what a cheap one has no room for.
-            && (load >= SPARE_LOAD || it.price() <= giver.price())
-            && placer::has_place_for_shed(it)
-            && may_take(it)
-            && room.is_on(it)
-    });
-    let taker = takers.min_by(|one, other| by_load(one, other, millicores))?.boot;
+fn is_overloaded(it: &Executor) -> bool {
+    it.history.is_past_capacity() || it.history.has_waiting_turns()
+}
 
-    let running = || fleet.each(giver.owned()).filter(|it| it.activity == Activity::Running);
-    let free = || running().filter(|it| may_shed_for_cpu(it, fleet, now));
+fn running<'a>(giver: &'a Executor, fleet: &'a Fleet) -> impl Iterator<Item = &'a Program> {
+    fleet.each(giver.owned()).filter(|it| it.activity == Activity::Running)
+}
+
+fn free_programs<'a>(
+    giver: &'a Executor,
+    fleet: &'a Fleet,
+    now: Duration,
+) -> impl Iterator<Item = &'a Program> {
+    running(giver, fleet).filter(move |it| may_shed_for_cpu(it, fleet, now))
+}
+
+fn wish(giver: &Executor, taker: Boot, room: Room, fleet: &Fleet, now: Duration) -> Option<Wish> {
+    let free = || free_programs(giver, fleet, now);
     // A program whose copy is there already costs the giver least.
     let candidates = free().filter(|it| it.has_copy_on(taker)).chain(free());
     // One that was filled by moves, and has slowed down since, would otherwise have nothing to give for minutes.
-    let is_crowded = giver.history.is_past_capacity() && giver.awake() >= CROWD_MIN;
-    let recent = running().take_while(|_| is_crowded).filter(|it| {
+    let is_crowded = is_overloaded(giver) && giver.awake() >= CROWD_MIN;
+    let recent = running(giver, fleet).take_while(|_| is_crowded).filter(|it| {
         it.may_move(now) && !it.came_here_within(STAYS_IN_CROWD_FOR, Ending::Shed, &fleet.wall, now)
     });
     let candidates = candidates.chain(recent);
     let needs = || Needs { only: Some(taker), room: Some(room), ..Needs::at_worst(Fitness::Good) };
     let mut wishes =
         candidates.take(CANDIDATES_MAX).map(|it| Wish::to_move(it, Ending::Shed, needs()));
-    Some((wishes.find(|it| placer::place(it, fleet, now).is_ok())?, millicores))
+    wishes.find(|it| placer::place(it, fleet, now).is_ok())
 }
 
 fn may_take(it: &Executor) -> bool {

@@ -26,12 +26,35 @@ impl SlowMachines {
         self.0.insert(name.into(), (now, period.min(AVOIDED_FOR_MAX)));
     }
 
+    /// An executor that has fallen silent would otherwise join again as a newcomer, and be filled.
+    pub fn handle_silence(&mut self, executor: &Executor, now: Duration) {
+        if executor.history.has_been_pausing() {
+            self.handle_eviction(&executor.name, now);
+        }
+    }
+
+    /// Whether the program has lately lost an owner that was evicted for being slow.
+    fn has_struck(&self, program: &Program, fleet: &Fleet, now: Duration) -> bool {
+        program.record.past.iter().filter(|it| it.ending == Ending::Shed).any(|it| {
+            let ended_at = fleet.wall.moment_of(it.ended_at_ms, now);
+            // A date has only milliseconds.
+            let is_since = |(at, _): &(Duration, _)| ended_at + Duration::from_millis(1) >= *at;
+            now < ended_at + SHED_FOR_CPU_AT_MOST_EVERY
+                && self.0.get(&it.executor).is_some_and(is_since)
+        })
+    }
+
     pub fn is_avoided(&self, name: &str, now: Duration) -> bool {
         self.0.get(name).is_some_and(|(at, period)| now < *at + *period)
     }
 }
 
-pub fn is_worth_a_failover(slow: &Executor, fleet: &Fleet, now: Duration) -> bool {
+pub fn is_worth_a_failover(
+    slow: &Executor,
+    evicted: &SlowMachines,
+    fleet: &Fleet,
+    now: Duration,
+) -> bool {
     let others = fleet.executors().values().filter(|it| it.boot != slow.boot && it.is_eligible());
     let well = others.clone().filter(|it| it.fitness() == Fitness::Good && !it.history.was_slow);
     let room_bytes = well.clone().map(|it| it.vitals.memory).fold(0, |sum: u64, it| {
@@ -46,9 +69,7 @@ pub fn is_worth_a_failover(slow: &Executor, fleet: &Fleet, now: Duration) -> boo
             || fleet.standbys_of(program).any(|(host, it)| it.is_ready() && host.is_eligible())
     };
     // A program that uses up a quota wherever it goes must not bring down one executor after another.
-    let may_be_the_cause = |it: &Program| {
-        it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, &fleet.wall, now)
-    };
+    let may_be_the_cause = |it: &Program| evicted.has_struck(it, fleet, now);
     let running = || fleet.each(slow.owned()).filter(|it| it.activity == Activity::Running);
     running().next().is_some() && running().all(|it| has_heir(it) && !may_be_the_cause(it))
 }

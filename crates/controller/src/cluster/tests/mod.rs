@@ -9,6 +9,7 @@ mod backups;
 mod changes;
 mod chaos;
 mod children;
+mod churn;
 mod clocks;
 mod commands;
 mod consoles;

@@ -171,7 +171,7 @@ fn a_new_executor_gets_its_share_of_a_cluster_with_room_to_spare_but_not_of_an_i
 }
 
 #[test]
-fn executors_that_differ_are_evened_out_only_once_one_is_near_its_limit() {
+fn an_executor_gives_programs_only_once_it_is_near_its_limit_and_until_it_has_room() {
     let mut world = World::with_programs(2, 2, 200);
     pass_with_demand(&mut world, 1, 90);
     let dear = BTreeSet::from_iter(world.node("e0").running().map(|it| it.program));
@@ -184,7 +184,7 @@ fn executors_that_differ_are_evened_out_only_once_one_is_near_its_limit() {
     };
     assert_eq!(loads_after(7), [0.7, 0.3]);
     let [first, second] = loads_after(9);
-    assert!(first.min(second) > 0.8 * first.max(second), "{first} and {second}");
+    assert!((0.7..0.78).contains(&first), "{first} and {second}");
 }
 
 #[test]
@@ -254,4 +254,50 @@ fn an_executor_that_keeps_falling_silent_is_not_filled_again_and_again() {
     };
     let loads = [load_after_a_silence(), load_after_a_silence()];
     assert!(loads[0] > 40 && loads[1] == 0, "{loads:?}");
+}
+
+/// Programs that began on `e0` take so many thousandths of their executor's cores, and all others 3.
+fn pass_with_dear_ones(world: &mut World, dear: &BTreeSet<ProgramId>, permille: u64, seconds: u64) {
+    for _ in 0..seconds {
+        world.measure_loads(|id| if dear.contains(&id) { permille } else { 3 });
+        world.pass(secs(1));
+    }
+}
+
+#[test]
+fn an_executor_gives_nothing_for_a_passing_nearness_and_at_once_when_turns_wait() {
+    let mut world = World::with_programs(2, 2, 200);
+    let dear = BTreeSet::from_iter(world.node("e0").running().map(|it| it.program));
+    for (permille, seconds) in [(3, 90), (9, 12), (3, 30)] {
+        pass_with_dear_ones(&mut world, &dear, permille, seconds);
+    }
+    assert_eq!(world.load("e0"), 100);
+    world.node("e0").vitals.queue = Queue { turns: 5, longest_wait_ms: 1_000 };
+    pass_with_dear_ones(&mut world, &dear, 12, 1);
+    assert!(world.load("e0") < 90, "{}", world.load("e0"));
+}
+
+#[test]
+fn an_executor_near_its_limit_gives_programs_to_their_own_standbys() {
+    let mut world = World::with_programs(30, 30, 600);
+    let dear = BTreeSet::from_iter(world.node("e0").running().map(|it| it.program));
+    let names = (0..600).map(|index| format!("p{index}"));
+    let here = names.filter(|it| world.owner(it) == "e0");
+    let standbys = Vec::from_iter(here.map(|it| (world.inspect(&it).standbys, it)));
+    pass_with_dear_ones(&mut world, &dear, 45, 40);
+    let moved = Vec::from_iter(standbys.iter().filter(|(_, name)| world.owner(name) != "e0"));
+    assert!((3..=5).contains(&moved.len()), "{moved:?}");
+    assert!(moved.iter().all(|(standbys, name)| standbys.contains(&world.owner(name))));
+}
+
+#[test]
+fn an_executor_that_was_pausing_when_it_fell_silent_is_not_filled_again() {
+    let mut world = World::with_programs(3, 3, 180);
+    world.node("e0").paused_percent = 25;
+    pass_with_demand(&mut world, 6, 30);
+    world.node("e0").is_paused = true;
+    world.pass(secs(1));
+    world.boot("e0", "r0");
+    pass_with_demand(&mut world, 6, 30);
+    assert_eq!(world.load("e0"), 0);
 }

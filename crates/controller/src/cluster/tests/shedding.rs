@@ -93,13 +93,16 @@ fn programs_leave_a_host_that_loses_its_cpu_but_only_until_it_no_longer_does() {
     fleet.pass(60);
     assert_eq!(fleet.moves(), 0, "it was keeping up");
     fleet.world.node("e0").vitals.pressure.wait_us = 15_000;
+    fleet.world.node("e0").paused_percent = 20;
+    fleet.pass(60);
+    assert_eq!(fleet.moves(), 0, "many machines lose as much");
     for _ in 0..400 {
         let load = fleet.world.load("e0") as u64;
-        fleet.world.node("e0").paused_percent = load.saturating_sub(4);
+        fleet.world.node("e0").paused_percent = load + 12;
         fleet.pass(1);
     }
     let left = fleet.world.load("e0");
-    assert!((10..14).contains(&left) && fleet.moves() == 20 - left as u64, "{left} are left");
+    assert!((14..19).contains(&left) && fleet.moves() == 20 - left as u64, "{left} are left");
 }
 
 #[test]

@@ -142,3 +142,17 @@ fn a_machine_that_was_slow_still_takes_programs_that_have_nowhere_else_to_go() {
         assert_eq!(world.load("e0"), 4);
     }
 }
+
+#[test]
+fn an_executor_that_has_been_given_programs_for_load_is_still_evicted_when_it_is_slow() {
+    let mut world = World::with_programs(4, 4, 40);
+    let dear = Vec::from_iter(world.node("e0").running().map(|it| it.program));
+    for _ in 0..30 {
+        world.measure_loads(|id| if dear.contains(&id) { 95 } else { 10 });
+        world.pass(secs(1));
+    }
+    let taker = ["e1", "e2", "e3"].into_iter().find(|name| world.load(name) > 10).unwrap();
+    world.node(taker).paused_percent = 75;
+    world.pass(SOON);
+    assert_eq!(world.evictions(), [taker]);
+}
