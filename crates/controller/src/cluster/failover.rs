@@ -272,6 +272,9 @@ impl Cluster {
         self.relieve(boot);
         self.policies.rebalancer.restart_wait(self.now);
         unprepared.into_iter().for_each(|id| self.prepare_victim(id));
+        let moving =
+            self.fleet.executor(boot).map(|it| recovery::on_eviction(it, &self.fleet, self.now));
+        moving.into_iter().flatten().for_each(|wish| _ = self.grant(&wish));
     }
 
     /// Has a standby restore it while the log is being sealed, and the next owner saved.

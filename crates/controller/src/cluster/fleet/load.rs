@@ -19,6 +19,12 @@ const PAUSED_UNBEARABLY_PERCENT: u64 = 30;
 const LOST_LATELY_OVER: Duration = Duration::from_millis(1_500);
 /// One silence raises that mean by a few.
 const PAUSING_PERCENT: f64 = 15.0;
+/// Heirs within one of these bands of lost time are alike, so that the first standby usually inherits.
+const LOST_PERCENT_BANDS: [f64; 3] = [10.0, 20.0, 30.0];
+/// The time constant of the mean by which standbys are chosen. Replacing one copies a program.
+const LOST_USUALLY_OVER: Duration = Duration::from_secs(30);
+/// An executor stays slow from when that mean passes the first of these until it is under the second.
+const STAYS_SLOW_PERCENT: [f64; 2] = [25.0, 15.0];
 /// Users notice if their turns wait for this long, so no more evidence is needed.
 const TURNS_WAIT_MS: u64 = 1_000;
 /// Outlasts the rush after a failover, which moves would only lengthen.
@@ -44,6 +50,8 @@ pub struct LoadHistory {
     has_waiting_turns: bool,
     /// The percentage of its time that it has lost in the last seconds.
     lost_lately: f64,
+    lost_usually: f64,
+    keeps_losing_much: bool,
     /// The demand as it was measured, and among how many programs that were awake.
     measured: (f64, f64),
     nearness: Evidence<NEARNESS_S>,
@@ -95,6 +103,10 @@ impl LoadHistory {
         self.lost_lately +=
             TICK.div_duration_f64(LOST_LATELY_OVER) * (paused_percent as f64 - self.lost_lately);
         self.overload.handle_tick(load > FULL_LOAD);
+        self.lost_usually +=
+            TICK.div_duration_f64(LOST_USUALLY_OVER) * (paused_percent as f64 - self.lost_usually);
+        self.keeps_losing_much =
+            self.lost_usually >= STAYS_SLOW_PERCENT[usize::from(self.keeps_losing_much)];
         // An executor that keeps up has no need of the time that it loses.
         let keeps_up = pressure.wait() < NOTICEABLE_WAIT;
         self.pauses.handle_tick(paused_percent >= PAUSED_HIGH_PERCENT && !keeps_up);
@@ -164,6 +176,22 @@ impl LoadHistory {
     /// One that keeps losing time may get by, and still has nothing left for the rush of a failover.
     pub fn loses_time(&self) -> bool {
         self.was_slow || !self.pauses.0.is_zero() || self.all_pauses.0 >= EVIDENCE / 2
+    }
+
+    /// Which band of lost time it is in. Zero is the best.
+    pub fn slowness(&self) -> usize {
+        let is_reached = |from: &&f64| self.was_slow || self.lost_lately >= **from;
+        LOST_PERCENT_BANDS.iter().filter(is_reached).count().max(self.loses_time().into())
+    }
+
+    /// Whether it is in the worst of those.
+    pub fn is_very_slow(&self) -> bool {
+        self.slowness() == LOST_PERCENT_BANDS.len()
+    }
+
+    /// Whether it has lost much of its time for long, and so is likely to do so in a failover.
+    pub fn stays_slow(&self) -> bool {
+        self.was_slow || self.keeps_losing_much
     }
 
     pub fn has_cpu_to_spare(&self) -> bool {

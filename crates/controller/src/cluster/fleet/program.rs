@@ -15,7 +15,7 @@ use driftwood_protocol::{
 use super::give_ups::{GiveUps, PlacementFailure};
 use super::line::Waiting;
 use super::refusals::Refusals;
-use super::replica::Replica;
+use super::replica::{Purpose, Replica};
 use super::standbys::Standbys;
 use crate::cluster::upgrades::Upgrade;
 use crate::records::{LongSleep, ProgramRecord};
@@ -198,6 +198,14 @@ impl Program {
         let is_restoring = self.came_from_afar && self.activity == Activity::NotLive;
         let host = self.replica.as_ref().map(|it| it.host).filter(|&it| !self.has_copy_on(it));
         host.or(self.record.owner().filter(|_| is_restoring))
+    }
+
+    /// Whether a ready standby would be live sooner than its replica. One that was begun on suspicion may wait for the
+    /// store for long, and so may that of a move whose source has been lost.
+    pub fn has_doubtful_replica(&self) -> bool {
+        self.replica.as_ref().is_some_and(|it| {
+            it.purpose == Purpose::Suspicion || self.failover.is_some() && !it.is_close()
+        })
     }
 
     /// Whether nothing is under way for which it needs an executor.

@@ -9,6 +9,8 @@ use crate::view::Ending;
 
 /// A round this short leaves next to nothing to replay during the stall.
 const QUICK_ROUND: Duration = Duration::from_millis(40);
+/// After a round this short, a replica has less to read and replay than a standby.
+const CLOSE_ROUND: Duration = Duration::from_millis(200);
 /// A round this long, and no shorter than the one before, shows that the program outruns its replica.
 /// More rounds would only lengthen the stall. Loading the memory, in the second, takes less.
 const SLOW_ROUND: Duration = Duration::from_secs(5);
@@ -131,6 +133,11 @@ impl Replica {
     /// Whether a download, in this round or the last, explains why it is overdue.
     pub fn has_slow_link(&self, now: Duration) -> bool {
         self.worked_for(now) <= ROUND_TIMEOUT.max(self.previous_round.unwrap_or_default())
+    }
+
+    /// Whether it has all but the last moments of the program.
+    pub fn is_close(&self) -> bool {
+        self.previous_round.is_some_and(|it| it <= CLOSE_ROUND) && !self.has_stalled
     }
 
     pub fn is_move(&self) -> bool {

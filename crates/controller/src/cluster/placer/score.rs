@@ -5,14 +5,16 @@ use std::cmp::Reverse;
 use driftwood_protocol::pressure::{SPARE_LOAD, Shortage};
 
 use super::{Case, Duty};
-use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fitness, Purpose, Readiness, Standby};
+use crate::cluster::fleet::{
+    CRITICAL_PERCENT, Executor, Fitness, Program, Purpose, Readiness, Standby,
+};
 
 /// Restores share an heir's idle cores, so the busiest heir's users wait longest. So few more make no difference.
 const RESTORES_ALIKE: usize = 4;
 
 impl<'a> Case<'a> {
     /// Who could run the program sooner than any score would tell: whoever has it in memory, and then
-    /// the standbys, the readier and then the healthier first, and then the one with less load or fewer restores.
+    /// the standbys, the readier and then the healthier and quicker first, and then the one with less load or fewer restores.
     pub(super) fn head_starts(&self) -> impl Iterator<Item = &'a Executor> {
         // A move goes where it was sent, even to an executor that once gave the program up.
         let replica = self.program.and_then(|it| it.replica.as_ref());
@@ -22,17 +24,20 @@ impl<'a> Case<'a> {
         let mut standbys = Vec::from_iter(standbys.filter(|(host, _)| self.may_inherit(host)));
         let needs = standbys.iter().map(|(host, _)| host.history.millicores_per_program());
         let millicores = needs.fold(0.0, f64::max);
-        let class = |it: &Standby| {
-            (it.readiness_as_heir(self.now) == Readiness::Ready, it.can_take_over(self.now))
+        // One that lacks only its base pages that in sooner than a very slow one loads its own.
+        let class = |host: &Executor, it: &Standby| {
+            let is_ready = it.readiness_as_heir(self.now) == Readiness::Ready;
+            let can_take_over = it.can_take_over(self.now);
+            (can_take_over, can_take_over && !host.history.is_very_slow(), is_ready)
         };
         standbys.sort_by(|(one, its), (other, theirs)| {
             let rank = |host: &Executor, standby: &Standby| {
                 let is_short = host.is_short_of_memory() || host.is_short_of(Shortage::Journal);
                 (
-                    Reverse((class(standby), standby.readiness_as_heir(self.now))),
+                    Reverse((class(host, standby), standby.readiness_as_heir(self.now))),
                     host.is_cordoned,
                     is_short,
-                    host.history.loses_time(),
+                    host.history.slowness(),
                 )
             };
             let load = |host| load_as_heir(host, millicores);
@@ -42,18 +47,15 @@ impl<'a> Case<'a> {
                 .then(load(one).total_cmp(&load(other)))
                 .then(restores(one).cmp(&restores(other)))
         });
-        // A replica that was begun on suspicion, with no chain, may wait for the store for long.
-        let is_guess = self
-            .program
-            .and_then(|it| it.replica.as_ref())
-            .is_some_and(|it| it.purpose == Purpose::Suspicion);
-        let best = standbys.first().map(|(_, it)| class(it));
+        let best = standbys.first().map(|(host, it)| class(host, it));
         let mut ready = standbys
             .iter()
-            .filter(|(_, it)| it.can_take_over(self.now) && Some(class(it)) == best)
+            .filter(|(host, it)| it.can_take_over(self.now) && Some(class(host, it)) == best)
             .peekable();
         let replica = replica.filter(|it| {
-            !is_guess || ready.peek().is_none() || ready.any(|(host, _)| host.boot == it.boot)
+            !self.program.is_some_and(Program::has_doubtful_replica)
+                || ready.peek().is_none()
+                || ready.any(|(host, _)| host.boot == it.boot)
         });
         replica.into_iter().chain(standbys.into_iter().map(|(host, _)| host))
     }

@@ -24,7 +24,7 @@ struct Drawbacks {
     is_swamped: bool,
     exposure: Exposure,
     is_cordoned: bool,
-    was_slow: bool,
+    stays_slow: bool,
     /// One standby outlasts the owner's zone. Another would double the bytes that cross zones, which clouds charge for.
     is_second_abroad: bool,
     /// Owners of one rack that are near each other in the ring would otherwise overrun the same few heirs.
@@ -67,7 +67,7 @@ impl<'a> Case<'a> {
             let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
                 lacks_cache: !it.vitals.has_cache,
                 is_cordoned: it.is_cordoned,
-                was_slow: it.history.was_slow,
+                stays_slow: it.history.stays_slow(),
                 is_second_abroad: has_one_abroad && is_abroad(&it.site),
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,

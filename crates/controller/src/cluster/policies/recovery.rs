@@ -126,6 +126,20 @@ pub fn head_start(program: &Program) -> Wish {
     Wish::new(program, Duty::Replica(Purpose::Suspicion), needs)
 }
 
+/// Head starts for those of an evicted executor's programs that were on their way to where they have no copy, and
+/// have a standby that can take over. Suspicion leaves moves alone, since most comes to nothing.
+pub fn on_eviction(evicted: &Executor, fleet: &Fleet, now: Duration) -> Vec<Wish> {
+    let has_better_heir = |it: &&Program| {
+        let heirs = || {
+            fleet.standbys_of(it).filter(|(host, it)| it.can_take_over(now) && host.is_eligible())
+        };
+        it.has_doubtful_replica()
+            && heirs().next().is_some()
+            && !heirs().any(|(host, _)| it.replica.as_ref().is_some_and(|it| it.host == host.boot))
+    };
+    fleet.each(evicted.moving()).filter(has_better_heir).map(head_start).collect()
+}
+
 /// Executors that fail together fall silent a heartbeat apart, so the later may have been asked to take over from the
 /// earlier. These of its replicas have another usable standby to go to.
 pub fn on_suspect_heir(suspect: &Executor, fleet: &Fleet) -> Vec<(ProgramId, Wish)> {

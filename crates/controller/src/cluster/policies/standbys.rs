@@ -107,7 +107,8 @@ pub fn is_better(program: &Program, [new, old]: [Boot; 2], fleet: &Fleet, now: D
     let holders = Holders { program, fleet, now };
     let [with_new, with_old] = [new, old].map(|it| holders.exposure(old.boot, Some(it)));
     let has_room = new.holdings() < fleet.holdings_max() && !new.vitals.is_short_of_disk;
-    has_room && (with_old > with_new || holders.is_overburdened(old))
+    let is_quicker = holders.are_all_slow() && !new.history.stays_slow() && with_new <= with_old;
+    has_room && (with_old > with_new || holders.is_overburdened(old) || is_quicker)
 }
 
 pub fn is_leaving(executor: &Executor) -> bool {
@@ -164,14 +165,22 @@ impl<'a> Holders<'a> {
             let left = std::cmp::Reverse(self.exposure(host.boot, None));
             // Where a standby stands is worth nothing until it has the program.
             let place = it.is_ready().then(|| (host.holdings() > self.fleet.holdings_max(), left));
-            (is_leaving(host), it.readiness < Readiness::Behind, !it.is_ready(), place)
+            let is_slow = it.is_ready() && host.history.stays_slow();
+            (is_leaving(host), it.readiness < Readiness::Behind, !it.is_ready(), place, is_slow)
         })
     }
 
     fn could_do_better(&self, worst: &'a Executor) -> bool {
         let count = self.standbys().count() + usize::from(self.program.record.owner().is_some());
         let least = self.fleet.extent().least_exposure(count);
-        self.exposure(worst.boot, Some(worst)) > least || self.is_overburdened(worst)
+        self.exposure(worst.boot, Some(worst)) > least
+            || self.is_overburdened(worst)
+            || self.are_all_slow()
+    }
+
+    /// A failover picks the quicker of two, so one slow standby is not worth a copy. Nor is a sleeper's.
+    fn are_all_slow(&self) -> bool {
+        self.standbys().count() > 1 && self.standbys().all(|(it, _)| it.history.stays_slow())
     }
 
     /// The first inherits, so it should be ready, outlive the owner's rack and zone, and not inherit too much.
@@ -187,7 +196,7 @@ impl<'a> Holders<'a> {
             (
                 it.readiness_as_heir(self.now) < Readiness::Ready,
                 is_leaving(host),
-                host.history.was_slow,
+                host.history.stays_slow(),
                 host.site == owner.site,
                 host.site.zone == owner.site.zone,
                 self.fleet.rack_share(owner, host.boot, true) + more

@@ -21,6 +21,7 @@ mod families;
 mod following;
 mod give_ups;
 mod heartbeats;
+mod heirs;
 mod holds;
 mod housekeeping;
 mod hung_disks;
