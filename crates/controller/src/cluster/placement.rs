@@ -25,6 +25,7 @@ impl Cluster {
                 .into_iter()
                 .for_each(|id| self.policies.races.handle_rival(id, rival, now));
         }
+        self.race_stragglers();
         for wish in self.policies.stranded.poll(&self.fleet, now) {
             _ = self.grant(&wish);
         }
@@ -99,6 +100,19 @@ impl Cluster {
                 false => why.into(),
             }
         })
+    }
+
+    fn race_stragglers(&mut self) {
+        for wish in
+            self.policies.stragglers.wishes(&self.fleet, self.leader.policy.evict_after, self.now)
+        {
+            if let Some(id) = wish.program()
+                && self.policies.stragglers.may_race()
+                && self.grant(&wish).is_ok()
+            {
+                self.policies.stragglers.handle_raced(id);
+            }
+        }
     }
 
     fn evacuate(&mut self, boot: Boot) {

@@ -209,11 +209,13 @@ impl Cluster {
     }
 
     fn went_live(&mut self, owner: Boot, id: ProgramId, activity: Activity) {
+        self.call_off_pending_release(id, Ending::Stalled);
         let has_won_race = self.fleet.program(id).is_some_and(|it| {
             it.releasing.is_none()
                 && it.replica.as_ref().is_some_and(|it| it.purpose == Purpose::Race)
         });
-        if self.policies.races.handle_end(id) && has_won_race {
+        self.policies.races.handle_end(id);
+        if has_won_race {
             self.abandon_replica(id);
         }
         self.end_restore(owner, id, activity);

@@ -262,6 +262,9 @@ impl Cluster {
                     self.order(owner, Order::Stop(incarnation));
                 }
                 self.order(owner, Order::Assign(assignment));
+                if let Some(program) = self.fleet.program(id) {
+                    self.policies.stragglers.handle_assigned(program, self.now);
+                }
                 self.introduce_askers(id, owner);
                 self.pass_on_idle_time(id, owner);
                 self.events.handle_committed(self.fleet.program(id)?, self.now);

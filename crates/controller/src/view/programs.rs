@@ -261,7 +261,7 @@ pub enum Ending {
     Failed,
     /// Its replay diverged.
     Diverged,
-    /// Its restore made no progress, and another executor's did.
+    /// Its restore was late or made no progress, and another executor was ready first.
     Stalled,
     /// It had slept for long, and was left to the checkpoint store.
     PutAway,
@@ -276,7 +276,7 @@ impl fmt::Display for Ending {
             Self::Evacuated => "moved off an executor that had to be emptied",
             Self::Rebalanced => "moved to even out the load",
             Self::Shed => "moved off an executor that was short of memory or CPU",
-            Self::Stalled => "moved off an executor where its restore made no progress",
+            Self::Stalled => "moved off an executor where its restore was late",
             Self::Upgraded => "upgraded",
             Self::PutAway => "put away in the store, after a long sleep",
             Self::Rewound => "stopped for a rewind",

@@ -103,6 +103,7 @@ pub struct Duties {
     fetching: BTreeSet<ProgramId>,
     restores: BTreeSet<ProgramId>,
     restoring_bytes: u128,
+    own_restores: usize,
     in_line_with_files: BTreeSet<(Rank, ProgramId)>,
     standing_by: BTreeSet<ProgramId>,
     unready: BTreeSet<ProgramId>,
@@ -149,6 +150,11 @@ impl Executor {
     /// The memory that is reserved for those, and for the like that it has a copy of.
     pub fn restoring_bytes(&self) -> u64 {
         u64::try_from(self.duties.restoring_bytes).unwrap_or(u64::MAX)
+    }
+
+    /// Whether any of its own programs is being restored, with a copy or without.
+    pub fn is_restoring_its_own(&self) -> bool {
+        self.duties.own_restores > 0
     }
 
     /// The first program in the [line](super::Fleet::line) whose files it has.
@@ -354,6 +360,7 @@ impl Indexes {
         for it in links.restorers.iter().flatten().filter(|_| links.restorers != other.restorers) {
             let Some(Executor { duties, .. }) = executors.get_mut(&it.host) else { continue };
             edit.mark(&mut duties.restores, !it.has_copy);
+            edit.add(&mut duties.own_restores, (Some(it.host) == links.owner).into());
             duties.restoring_bytes = match edit {
                 Edit::Add(_) => duties.restoring_bytes + u128::from(it.bytes),
                 Edit::Remove(_) => duties.restoring_bytes.saturating_sub(it.bytes.into()),

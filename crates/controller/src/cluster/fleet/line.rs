@@ -27,6 +27,12 @@ pub struct Waiting {
     files_on: [Option<Boot>; FILES_ON_MAX],
 }
 
+impl Waiting {
+    pub fn was_asleep(&self) -> bool {
+        self.was_asleep
+    }
+}
+
 /// Fields are compared in order, and less goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {

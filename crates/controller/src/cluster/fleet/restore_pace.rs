@@ -40,9 +40,18 @@ impl Executor {
     pub fn has_time_to_restore(&self, now: Duration) -> bool {
         // Any program of which a new leader has heard nothing may be one.
         let under_way = self.restores().len() + self.unreported().len();
-        under_way < (FIRST_PER_CORE * self.cores()).max(FIRST_MIN) + self.pace.earned
+        under_way < self.first_restores() + self.pace.earned
             && self.pace.share.is_none_or(|most| self.owned().len() < most)
             || now >= self.pace.given_at + ONE_MORE_EVERY
+    }
+
+    /// Whether it has so many that another executor could do some sooner, even from the beginning.
+    pub fn has_too_many_restores(&self) -> bool {
+        self.restores().len() > 2 * self.first_restores()
+    }
+
+    fn first_restores(&self) -> usize {
+        (FIRST_PER_CORE * self.cores()).max(FIRST_MIN)
     }
 
     /// Whether a program of so many `bytes` would not have to be stopped again at once. That is an estimate, which

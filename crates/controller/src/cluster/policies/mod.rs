@@ -12,6 +12,7 @@ pub mod requests;
 pub mod shedding;
 pub mod slowness;
 pub mod standbys;
+pub mod stragglers;
 pub mod stranded;
 pub mod thrift;
 pub mod victims;
@@ -27,6 +28,7 @@ pub struct Policies {
     pub victims: victims::Victims,
     pub slow_machines: slowness::SlowMachines,
     pub races: races::Races,
+    pub stragglers: stragglers::Stragglers,
     pub stranded: stranded::Stranded,
     pub wakes: wakes::Wakes,
     pub load_sharing: load_sharing::LoadSharing,
@@ -42,6 +44,7 @@ impl Policies {
             victims: victims::Victims::default(),
             slow_machines: slowness::SlowMachines::default(),
             races: races::Races::default(),
+            stragglers: stragglers::Stragglers::default(),
             stranded: stranded::Stranded::default(),
             wakes: wakes::Wakes::default(),
             load_sharing: load_sharing::LoadSharing::default(),

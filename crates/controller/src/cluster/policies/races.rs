@@ -53,9 +53,9 @@ impl Races {
         is_stalled
     }
 
-    /// The restore is over, one way or another. Returns whether it had stalled.
-    pub fn handle_end(&mut self, id: ProgramId) -> bool {
-        self.0.remove(&id).is_some()
+    /// The restore is over, one way or another.
+    pub fn handle_end(&mut self, id: ProgramId) {
+        self.0.remove(&id);
     }
 
     /// Rivals for restores that have none, or only one that has stalled too.

@@ -59,6 +59,7 @@ mod slowness;
 mod stalls;
 mod standbys;
 mod status;
+mod stragglers;
 mod succession;
 mod takeover;
 mod tokens;

@@ -32,13 +32,13 @@ impl World {
         self.report(name, Report::Status(id, status));
     }
 
-    fn lose_all_executors(&mut self) {
+    pub fn lose_all_executors(&mut self) {
         let names = self.executor_names();
         self.kill(&Vec::from_iter(names.iter().map(String::as_str)));
         self.pass(secs(1));
     }
 
-    fn boot_slow(&mut self, name: &str) {
+    pub fn boot_slow(&mut self, name: &str) {
         // It is given nothing until its boot has been saved.
         self.is_metadata_down = true;
         self.boot(name, name);
