@@ -2,7 +2,7 @@
 //! until the loads are even.
 //!
 //! Most trouble passes, as when a host takes a part of a machine for some seconds. So an executor gives no more than
-//! it must, gives to the programs' standbys, which read neither the store nor the log, and is not filled again soon.
+//! it must, and to the programs' standbys, which read neither the store nor the log. See `journal/calming-the-moves.md`.
 //!
 //! A move counts at both ends as soon as it is granted. So the next need not wait for a measurement, and as many
 //! are under way as the placer allows. A program is taken to need the mean of its owner's that are awake, since
@@ -33,8 +33,6 @@ const ENDS_AT: f64 = 0.95;
 const KEEPING_UP_LOAD: f64 = 0.9;
 /// One that stays near its limit gives until it has cores to spare.
 const RELIEVED_LOAD: f64 = 0.75;
-/// For this long after that, it takes programs only from one that is overloaded and has nobody else.
-const SPARED_FOR: Duration = Duration::from_secs(60);
 /// For this long, an executor that has joined gets programs even from those that have room to spare.
 const NEW_FOR: Duration = Duration::from_secs(60);
 /// Those that came within this of the first are not new, but began the cluster or this leader's term with it.
@@ -56,8 +54,6 @@ const STAYS_IN_CROWD_FOR: Duration = GIVES_FOR;
 #[derive(Default)]
 pub struct LoadSharing {
     givers: BTreeMap<Boot, Giving>,
-    /// When executors that were near their limit last gave a program, if that was lately.
-    relieved_at: BTreeMap<Boot, Duration>,
     /// The executors that have just joined, and may take programs.
     newcomers: Vec<Boot>,
     /// By name, until when an executor's last eviction for silence is remembered, and whether that was a repeat.
@@ -113,7 +109,6 @@ impl LoadSharing {
                 giving.down_to = giving.down_to.into_iter().chain(down_to).reduce(f64::min);
             }
         }
-        self.relieved_at.retain(|_, at| now < *at + SPARED_FOR);
         self.givers.retain(|_, giving| now < giving.until);
         let mut givers = Vec::from_iter(self.givers.keys().filter_map(|it| fleet.executor(*it)));
         givers.sort_by(|one, other| by_load(other, one, 0.0));
@@ -121,9 +116,7 @@ impl LoadSharing {
     }
 
     pub fn handle_move(&mut self, giver: Boot, now: Duration) {
-        let Some(giving) = self.givers.get_mut(&giver) else { return };
-        giving.until = now + GIVES_FOR;
-        self.relieved_at.extend(giving.down_to.map(|_| (giver, now)));
+        self.givers.entry(giver).and_modify(|it| it.until = now + GIVES_FOR);
     }
 
     /// The giver's next move, and how many millicores go with it.
@@ -158,29 +151,21 @@ impl LoadSharing {
         };
         if !needs_relief {
             let newcomers = self.newcomers.iter().filter_map(|it| fleet.executor(*it));
-            return Some(
-                newcomers
-                    .filter(has_room)
-                    .min_by(|one, other| by_load(one, other, millicores))?
-                    .boot,
-            );
+            let best = newcomers.filter(has_room).min_by(|a, b| by_load(a, b, millicores));
+            return Some(best?.boot);
         }
         let standbys = free_programs(giver, fleet, now).flat_map(|it| {
             it.standbys().iter().map(|it| it.host).filter(|host| it.has_copy_on(*host))
         });
         let standbys = BTreeSet::from_iter(standbys);
-        // What speaks against a taker, worst first.
-        let drawbacks = |it: &Executor| {
-            let has_given = self.relieved_at.contains_key(&it.boot);
-            (has_given, !standbys.contains(&it.boot) && !self.newcomers.contains(&it.boot))
-        };
+        let is_far =
+            |it: &Executor| !standbys.contains(&it.boot) && !self.newcomers.contains(&it.boot);
         let is_full = |it: &Executor| it.history.load_with(millicores) > RELIEVED_LOAD;
         let takers = fleet.executors().values().filter(|it| {
-            !self.unsteady.contains(&it.boot)
-                && (is_overloaded(giver) || drawbacks(it) == (false, false))
+            !self.unsteady.contains(&it.boot) && (is_overloaded(giver) || !is_far(it))
         });
         let best = takers.filter(has_room).min_by(|one, other| {
-            let rank = |it| (is_full(it), (!is_full(it)).then(|| drawbacks(it)));
+            let rank = |it| (is_full(it), !is_full(it) && is_far(it));
             rank(one).cmp(&rank(other)).then(by_load(one, other, millicores))
         });
         Some(best?.boot)
