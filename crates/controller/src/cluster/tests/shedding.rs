@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 
-use driftwood_protocol::control::Memory;
+use driftwood_protocol::control::{Memory, Report};
+use driftwood_protocol::usage::Share;
 
 use super::world::*;
 use crate::view::{ProgramState, RefusalKind};
@@ -131,4 +132,22 @@ fn a_program_that_overloads_whichever_executor_it_is_on_does_not_wander() {
     assert_eq!(hogs_moves, 1);
     assert!(fleet.world.load(&owner) <= 2, "its neighbours have not left");
     assert!(fleet.moves() < 12, "{}", fleet.moves());
+}
+
+/// Sleepers that have been woken stay in memory for 20 s, and the leader stops programs by their size alone.
+#[test]
+#[should_panic = "a known issue"]
+fn a_program_in_use_is_not_stopped_to_make_room_for_idle_ones() {
+    let mut fleet = Fleet::new(2, 40);
+    fleet.grow("e0", 46);
+    fleet.grow("e1", 41);
+    fleet.sizes_mib.insert("p0".into(), 100);
+    let (in_use, owner) = (fleet.world.incarnation("p0").program, fleet.world.owner("p0"));
+    assert_eq!(owner, "e0");
+    for _ in 0..35 {
+        let awake = BTreeMap::from([(in_use, Share { cpu_millicores: 50, ..Share::default() })]);
+        fleet.world.report(&owner, Report::Usage([("chat".to_owned(), awake)].into()));
+        fleet.pass(1);
+    }
+    assert!(fleet.world.state("p0") == ProgramState::Running, "a known issue");
 }
