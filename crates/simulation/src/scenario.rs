@@ -423,10 +423,7 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             false
         }
         Scenario::SecondLoss => crate::second_loss::play(operator).await,
-        Scenario::StaggeredReturn => {
-            crate::staggered_return::play(operator).await;
-            false
-        }
+        Scenario::StaggeredReturn => crate::staggered_return::play(operator).await,
         Scenario::Outages => {
             outages::play(operator).await;
             false

@@ -19,7 +19,8 @@ const STEP: Duration = Duration::from_millis(50);
 /// Longer than a stall may last.
 const SLOW_FOR: Duration = Duration::from_secs(45);
 
-pub async fn play(operator: &Operator) {
+/// Returns whether a disk was lost.
+pub async fn play(operator: &Operator) -> bool {
     join_all((0..PROGRAMS).map(|index| operator.clone().start(format!("crowd{index}")))).await;
     sleep(USED_FOR).await;
     await_health(operator).await;
@@ -45,4 +46,5 @@ pub async fn play(operator: &Operator) {
         workers.set_restore_time(Duration::ZERO);
         workers.work_on_restores(Duration::MAX);
     }
+    false
 }
