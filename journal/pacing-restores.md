@@ -51,7 +51,7 @@ The scenario's programs now all have records to replay, and the rule has a test 
 
 ## What is left
 
-- An executor that has earned many restores with quick ones may then be given slow ones.
+- An executor that has earned many restores with quick ones may then be given slow ones. Others then [race it](racing-stragglers.md) for them, two at a time each.
 - Programs that are quick to restore still go to the first executor, up to 1,000 or its memory, even if it lacks the cores to run them. Moves for load then even that out.
 - An executor with no files reads a whole log for each program of it, [as before](bugs/a-full-fleet-evicts-itself.md#why-restores-waited-for-logs). Programs are dealt out one at a time, so only few executors at once get neighbours.
 - Thirty executors were played only in the state machine.
