@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use crate::PAGE_BYTES;
 use crate::hasher::{self, Hasher};
 use crate::page_sums::{PageSum, PageSums};
-use crate::savings::{Lender, Savings};
+use crate::savings::Lender;
 use crate::shadow::{HOT_CAPTURES, Shadow};
-use crate::snapshot::Copies;
+use crate::snapshot::{Copies, References};
+use crate::survey::Survey;
 use crate::table::Table;
 use crate::userfault::Scanner;
 use crate::writer::narrow;
@@ -49,7 +50,9 @@ pub(crate) struct Changes {
     captured_in: Vec<u32>,
     copies: Copies,
     sums: PageSums,
-    savings: Lender,
+    shadow: Lender,
+    /// What each capture begins with.
+    references: References,
     /// Whether the next capture must hold every page, changed or not.
     wants_all: bool,
 }
@@ -95,7 +98,8 @@ impl Changes {
             captured_in,
             copies,
             sums,
-            savings: Lender::default(),
+            shadow: Lender::default(),
+            references: References::Off,
             wants_all: false,
         }
     }
@@ -115,17 +119,19 @@ impl Changes {
 
     /// Counts every page as changed.
     pub fn want_all(&mut self) {
-        (self.copies, self.wants_all) = (Copies::default(), true);
-        let shadow = &mut self.savings.recall().shadow;
+        self.take_copies();
+        self.wants_all = true;
+        let shadow = self.shadow.recall();
         *shadow = shadow.emptied();
     }
 
     pub fn shadow_up_to(&mut self, pages: usize) {
-        self.savings.recall().shadow = Shadow::new(pages);
+        *self.shadow.recall() = Shadow::new(pages);
     }
 
-    pub fn try_references(&mut self) {
-        self.savings.try_references();
+    pub fn allow_references(&mut self, from_percent: usize) {
+        self.references = References::FromPercent(from_percent);
+        self.copies.references = self.references;
     }
 
     /// Whether the next pass will read only pages that were written.
@@ -140,10 +146,16 @@ impl Changes {
             self.copy_if_changed(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES], false);
         }
         (self.wants_all, self.captures) = (false, self.captures + 1);
-        let mut copies = std::mem::take(&mut self.copies);
-        copies.loan = Some(self.savings.lend());
+        let mut copies = self.take_copies();
+        copies.loan = Some(self.shadow.lend());
         copies.add_to_digest(state.len(), self.hasher.hash(state));
         copies.sum = self.sums.total();
+        copies
+    }
+
+    fn take_copies(&mut self) -> Copies {
+        let copies = std::mem::take(&mut self.copies);
+        self.copies.references = self.references;
         copies
     }
 
@@ -161,16 +173,23 @@ impl Changes {
         }
         let pages = written.iter().map(Range::len).sum();
         let is_bulk = pages > COMPRESS_ABOVE_PAGES && self.copies.is_empty();
-        let mut contents = [0; PAGE_BYTES];
+        let (address, mut contents) = (self.address, [0; PAGE_BYTES]);
+        // SAFETY: it is given only pages of `written`. They are within the memory, which outlives us.
+        let read = |page, contents: &mut _| unsafe { read_beside_guest(address, page, contents) };
+        if is_bulk {
+            let shadow = self.shadow.recall();
+            self.copies.references.decide(|| {
+                let mut survey = Survey::of(pages);
+                for page in written.iter().cloned().flatten().filter(|it| !shadow.has(narrow(*it)))
+                {
+                    read(page, &mut contents);
+                    survey.add(&contents);
+                }
+                survey
+            });
+        }
         for page in written.into_iter().flatten() {
-            let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
-            // SAFETY: the page is within the memory, which outlives us, and is loaded if it is missing. The guest
-            // writes with plain machine stores, against which atomic loads merely tear. So do its host
-            // calls: Rust's model counts that as a race, but a later pass replaces what it tore.
-            let words: &[AtomicU64] = unsafe { std::slice::from_raw_parts(start, PAGE_BYTES / 8) };
-            for (bytes, word) in contents.chunks_exact_mut(8).zip(words) {
-                bytes.copy_from_slice(&word.load(Ordering::Relaxed).to_ne_bytes());
-            }
+            read(page, &mut contents);
             self.copy_if_changed(page, &contents, is_bulk);
         }
         self.wants_all = false;
@@ -203,13 +222,28 @@ impl Changes {
         self.copies.add_to_digest(page, hash);
         let (page, sum) = (narrow(page), PageSum::of(contents));
         self.sums.set(page, sum);
-        let Savings { shadow, references } = self.savings.recall();
+        let shadow = self.shadow.recall();
         let is_for_shadow =
             shadow.has(page) || is_hot && self.copies.uncompressed() < shadow.pages_max();
         if is_bulk && !is_for_shadow {
-            self.copies.compress(page, sum, contents, references.is_on());
+            self.copies.compress(page, sum, contents);
         } else {
             self.copies.push(page, sum, contents, is_hot);
         }
+    }
+}
+
+/// Copies a page that the guest may be writing to.
+///
+/// # Safety
+///
+/// The page is within a memory that is mapped at `address`. It is loaded if it is missing.
+unsafe fn read_beside_guest(address: usize, page: usize, contents: &mut [u8; PAGE_BYTES]) {
+    let start = std::ptr::with_exposed_provenance(address + page * PAGE_BYTES);
+    // SAFETY: the caller's promise. The guest writes with plain machine stores, against which atomic loads merely
+    // tear. So do its host calls: Rust's model counts that as a race, but a later pass replaces what it tore.
+    let words: &[AtomicU64] = unsafe { std::slice::from_raw_parts(start, PAGE_BYTES / 8) };
+    for (bytes, word) in contents.as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = word.load(Ordering::Relaxed).to_ne_bytes();
     }
 }

@@ -169,8 +169,8 @@ pub(crate) fn copy_live_pages(
     Ok(())
 }
 
-/// The search for repeats costs as much for each page that it does not shrink. A program whose references
-/// are only on trial has a few in most merges.
+/// The search for repeats costs as much for each page that it does not shrink. A program that has references
+/// in only some of its drafts has a few in most merges.
 fn is_worth_searching(plan: &Plan) -> bool {
     let pages = |is_counted: fn(&Block) -> bool| {
         let blocks = plan.iter().map(|(block, _)| block).filter(|it| is_counted(it));

@@ -7,7 +7,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::PAGE_BYTES;
-use crate::block::BLOCK_BYTES;
+use crate::block::{BLOCK_BYTES, BLOCK_PAGES};
 
 /// The most blocks that one may refer to, all of which a touch of one of its pages decompresses.
 pub(crate) const MAX_SOURCES: usize = 8;
@@ -15,6 +15,7 @@ pub(crate) const MAX_SOURCES: usize = 8;
 const PAGE_SOURCES_MAX: usize = 4;
 /// Only the last 4 MiB of plain blocks are searched.
 pub(crate) const RECENT_BLOCKS: usize = 256;
+pub(crate) const SEARCHED_PAGES: usize = RECENT_BLOCKS * BLOCK_PAGES;
 /// Plain text is indexed at every so many bytes, and a page is looked up at every one fewer. The two meet
 /// within any repeat that is as long as their product, and often in a shorter one.
 const STRIDE_BYTES: usize = 32;

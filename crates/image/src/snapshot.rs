@@ -9,8 +9,9 @@ use crate::layer::{Header, Id, MAX_MEMORIES, MAX_STATE_BYTES};
 use crate::merge::copy_live_pages;
 use crate::page_sums::PageSum;
 use crate::plan::{Newer, Plan};
-use crate::savings::{Loan, Savings};
+use crate::savings::Loan;
 use crate::shadow::Shadow;
+use crate::survey::Survey;
 use crate::words::WordsByPage;
 use crate::writer::{StoredState, Writer};
 use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source, Spool};
@@ -38,6 +39,25 @@ pub(crate) struct Copies {
     digest: Sha256,
     /// Of the whole memory's pages, once the capture has them all.
     pub sum: u64,
+    pub references: References,
+}
+
+/// Whether a capture stores text that it has already as references.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum References {
+    #[default]
+    Off,
+    /// If a [`Survey`] finds at least this much of its pages repeated.
+    FromPercent(usize),
+    On,
+}
+
+impl References {
+    pub fn decide(&mut self, survey: impl FnOnce() -> Survey) {
+        if let Self::FromPercent(least) = *self {
+            *self = if survey().repeated_percent() >= least { Self::On } else { Self::Off };
+        }
+    }
 }
 
 struct Slot {
@@ -59,9 +79,9 @@ impl Copies {
     }
 
     /// Takes a page of the first pass.
-    pub fn compress(&mut self, page: u32, sum: PageSum, contents: &[u8], may_refer: bool) {
+    pub fn compress(&mut self, page: u32, sum: PageSum, contents: &[u8]) {
         let writer = self.compressed.get_or_insert_with(|| Writer::new(Spool::default()));
-        if may_refer {
+        if self.references == References::On {
             writer.find_repeats();
         }
         writer.push_page(page, sum, contents);
@@ -114,16 +134,22 @@ impl Copies {
         writer: Option<Writer<Spool>>,
     ) -> (Writer<Spool>, WordsByPage) {
         let mut loan = self.loan.take();
-        let mut none = Savings::default();
-        let Savings { shadow, references } = loan.as_mut().map_or(&mut none, |it| &mut it.savings);
-        let words = self.compare(shadow);
+        let words = self.compare(loan.as_mut().map_or(&mut Shadow::default(), |it| &mut it.shadow));
+        loan.into_iter().for_each(Loan::give_back);
+        let mut references = self.references;
+        references.decide(|| {
+            let mut survey = Survey::of(self.slots.len() - words.len());
+            let whole = self.pages().filter(|it| !words.contains_key(&it.0));
+            whole.for_each(|(_, _, contents)| survey.add(contents));
+            survey
+        });
         let is_wasteful = self.slots.len() > REPACK_ABOVE_PAGES.max(self.compressed_pages / 4)
             && self.compressed_pages > REPACK_ABOVE_PAGES;
         let mut first_pass = self.compressed.take();
         first_pass.iter_mut().for_each(|it| it.supersede(|page| self.slots.contains_key(&page)));
         let own = first_pass.take_if(|_| writer.is_none() && !is_wasteful);
         let mut writer = writer.or(own).unwrap_or_else(|| Writer::new(Spool::default()));
-        if references.is_on() {
+        if references == References::On {
             writer.find_repeats();
         }
         if let Some(first_pass) = first_pass {
@@ -132,9 +158,6 @@ impl Copies {
         for (page, slot, contents) in self.pages().filter(|it| !words.contains_key(&it.0)) {
             writer.push_page(page, slot.sum, contents);
         }
-        let whole_pages = self.compressed_pages + self.slots.len() - words.len();
-        references.handle_capture(whole_pages * PAGE_BYTES, writer.repeated_bytes());
-        loan.into_iter().for_each(Loan::give_back);
         (writer, words)
     }
 }

@@ -117,10 +117,10 @@ impl Tracker {
         self.changes().shadow_up_to(pages);
     }
 
-    /// Stores text that a layer has already as a reference to that, for as long as much of it is. Only a layer's
-    /// first memory can.
-    pub fn store_references(&mut self) {
-        self.changes().try_references();
+    /// Stores text that a layer has already as a reference to that, in each capture of which at least about
+    /// `from_percent` is such text. Only a layer's first memory can.
+    pub fn store_references(&mut self, from_percent: usize) {
+        self.changes().allow_references(from_percent);
     }
 
     /// Gives up the chain, because part of it was lost: the next capture is the base of a new one.

@@ -22,7 +22,7 @@ fn capture(memory: &mut Memory) -> Bytes {
 pub fn conversation(mode: Mode) -> (Vec<Bytes>, Memory) {
     let mut memory = Memory::start(&module_data(0), mode);
     memory.tracker().store_words_of(4);
-    memory.tracker().store_references();
+    memory.tracker().store_references(0);
     memory.grow(48 * PAGE_BYTES);
     let layers = Vec::from_iter((0..4u8).map(|turn| {
         let byte_at =
@@ -122,7 +122,7 @@ fn text_that_is_copied_is_stored_once_in_each_layer_and_in_each_merge() {
 #[test]
 fn a_copy_outlives_the_text_that_it_refers_to_even_within_one_capture() {
     let mut memory = random_memory(2000, 0, Mode::Eager);
-    memory.tracker().store_references();
+    memory.tracker().store_references(0);
     memory.copy_within(7..500 * PAGE_BYTES, 1000 * PAGE_BYTES);
     memory.precopy().into_iter().for_each(|precopy| precopy.run());
     memory[..250 * PAGE_BYTES].fill(1);
@@ -136,26 +136,26 @@ fn a_copy_outlives_the_text_that_it_refers_to_even_within_one_capture() {
 }
 
 #[test]
-fn references_that_save_little_are_only_tried_now_and_then() {
-    let layers_with_references = |new_pages: usize| {
-        let mut memory = random_memory(8 + new_pages, 0, Mode::Portable);
-        memory.tracker().store_references();
+fn only_a_capture_that_is_largely_copies_is_searched_for_them_whatever_those_before_it_were() {
+    for (mode, pages) in MODES.into_iter().flat_map(|mode| [(mode, 60), (mode, 900)]) {
+        let mut memory = random_memory(pages, 0, mode);
+        memory.tracker().store_references(30);
         let mut random = SmallRng::seed_from_u64(3);
-        let has_references = |_: &usize| {
+        let has_references = [10, 50, 0, 10, 50].map(|copied_percent| {
+            let bytes = memory.len() * copied_percent / 100;
             random.fill_bytes(&mut memory);
-            memory.copy_within(..8 * PAGE_BYTES, new_pages * PAGE_BYTES);
+            memory.copy_within(7..7 + bytes, pages * PAGE_BYTES - bytes);
             Dissection::of(&capture(&mut memory)).blocks.iter().any(|it| it.memory == REFERRING)
-        };
-        (0..70).filter(has_references).count()
-    };
-    assert_eq!([8, 24].map(layers_with_references), [70, 14]);
+        });
+        assert_eq!(has_references, [false, true, false, false, true], "{pages} pages, {mode:?}");
+    }
 }
 
 #[test]
 fn a_merge_looks_for_repeats_only_if_many_pages_refer() {
     let merge_refers = |copied_pages: usize| {
         let mut memory = random_memory(100, 0, Mode::Portable);
-        memory.tracker().store_references();
+        memory.tracker().store_references(0);
         memory.copy_within(..copied_pages * PAGE_BYTES, 50 * PAGE_BYTES);
         let refers = |it: &Bytes| Dissection::of(it).blocks.iter().any(|it| it.memory == REFERRING);
         let layers = [capture(&mut memory)];

@@ -156,7 +156,7 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
             }
             Step::Evict => memory.evict(),
             Step::StoreWords { pages } => memory.tracker().store_words_of(pages),
-            Step::StoreReferences => memory.tracker().store_references(),
+            Step::StoreReferences => memory.tracker().store_references(0),
             Step::Turns { seed, finishes } => {
                 layers.extend(take_turns(
                     &mut memory,
