@@ -59,9 +59,14 @@ impl GuestQueue {
         Self { is_in_use: false.into(), state: state.into() }
     }
 
+    /// Whether the cores are full.
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use.load(Ordering::Relaxed)
+    }
+
     /// Gives nothing while there are cores to spare.
     pub fn join(self: &Arc<Self>) -> Option<Pass> {
-        let state = &mut *self.is_in_use.load(Ordering::Relaxed).then(|| self.state.lock())?;
+        let state = &mut *self.is_in_use().then(|| self.state.lock())?;
         state.last_number += 1;
         state.waiting.insert(state.last_number, None);
         state.wake(state.woken_max);

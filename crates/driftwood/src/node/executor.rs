@@ -65,7 +65,7 @@ pub struct Args {
     /// Checkpoint a program at the latest this long after it has changed
     #[arg(long, env = "DRIFTWOOD_CHECKPOINT_AFTER_MS", default_value_t = millis(CheckpointLimits::default().checkpoint.age))]
     checkpoint_after_ms: u64,
-    /// Put a program to sleep once it has been idle this long
+    /// Put a program to sleep once it has been idle this long, or up to six times as long while cores are short and memory is not
     #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(CheckpointLimits::default().sleep_after))]
     sleep_after_ms: u64,
     /// Leave a program to the checkpoint store once it has slept this long with no connection

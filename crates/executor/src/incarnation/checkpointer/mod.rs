@@ -310,7 +310,11 @@ impl Checkpointer {
             *split_at = None;
             return Some(Action::Sync(Awaiting::Split(chunks)));
         }
-        Some(match (self.next_task(around, guest)?.1, self.draft, self.tip()) {
+        let (_, task) = self.next_task(around, guest)?;
+        if self.policy.delay(task, around) {
+            return None;
+        }
+        Some(match (task, self.draft, self.tip()) {
             (Task::Store, Some(draft), _) => {
                 self.policy.handle_storing(now);
                 self.upload = Some(draft);

@@ -1,5 +1,6 @@
 use bytes::Bytes;
 use driftwood_checkpoint::Error;
+use driftwood_protocol::control::Memory;
 use driftwood_protocol::{Boot, Epoch};
 
 use super::*;
@@ -48,6 +49,23 @@ impl Rig {
             Conditions { standing: Standing::Fed(Duration::ZERO), ..Conditions::default() };
         self.now = self.now.max(self.checkpointer.deadline(&around, guest)?);
         self.checkpointer.handle_timeout(self.now, &around, guest, self.chunks)
+    }
+
+    /// What an idle program does next, and how many seconds from now, given the conditions at each second.
+    fn next_under(&mut self, around: impl Fn(u64) -> Conditions) -> (u64, Action) {
+        let (began, guest) = (self.now, Guest::Idle(Duration::MAX));
+        let Self { checkpointer, now, chunks, .. } = self;
+        let step = |second| {
+            let around = around(second);
+            *now = began + Duration::from_secs(second);
+            while checkpointer.deadline(&around, guest)? <= *now {
+                if let Some(action) = checkpointer.handle_timeout(*now, &around, guest, *chunks) {
+                    return Some((second, action));
+                }
+            }
+            None
+        };
+        (0..1_000).find_map(step).expect("it does nothing")
     }
 
     fn draft(&mut self) {
@@ -221,4 +239,60 @@ fn a_capture_that_caught_the_guest_at_work_is_followed_by_one_that_it_can_sleep_
     rig.begin_sleep();
     assert!(!rig.may_sleep(Ok(false)));
     assert!(matches!(rig.next(), Some(Action::Capture { is_base: false, .. })));
+}
+
+fn busy_executor(standing: Standing, are_cores_short: bool, memory_percent: u64) -> Conditions {
+    let memory = Memory { capacity_bytes: 100 << 20, used_bytes: memory_percent << 20 };
+    Conditions { standing, memory, are_cores_short, ..Conditions::default() }
+}
+
+#[test]
+fn sleep_is_put_off_only_while_cores_are_short_and_memory_is_not_and_never_for_long() {
+    let sleeps_after = |short_for: u64, full_after: u64| {
+        let mut rig = Rig::checkpointed();
+        let around = |second| {
+            let memory_percent = if second < full_after { 40 } else { 60 };
+            busy_executor(Standing::Fed(Duration::ZERO), second < short_for, memory_percent)
+        };
+        // The second sleep is put off as long as the first.
+        let seconds = [(); 2].map(|()| {
+            rig.chunk();
+            let (drafted_after, _) = rig.next_under(around);
+            rig.finish_capture();
+            let (seconds, action) = rig.next_under(|second| around(drafted_after + second));
+            assert!(matches!(action, Action::Secure(_)));
+            rig.may_sleep(Ok(true));
+            rig.store();
+            drafted_after + seconds
+        });
+        assert_eq!(seconds[0], seconds[1]);
+        seconds[0]
+    };
+    let cases = [(0, 999), (30, 999), (999, 0), (999, 50), (999, 999)];
+    assert_eq!(cases.map(|(short, full)| sleeps_after(short, full)), [20, 40, 20, 60, 120]);
+}
+
+#[test]
+fn a_shortage_of_cores_puts_off_no_draft_for_a_standby_and_none_that_saves_a_long_replay() {
+    let drafts_after = |standing, are_cores_short, ran_ms| {
+        let mut rig = Rig::checkpointed();
+        rig.now += Duration::from_secs(10);
+        let seconds = [(); 2].map(|()| {
+            rig.chunk();
+            rig.checkpointer.handle_run(Duration::from_millis(ran_ms), 1 << 20);
+            let (seconds, action) = rig.next_under(|_| busy_executor(standing, are_cores_short, 0));
+            assert!(matches!(action, Action::Capture { .. }));
+            rig.finish_capture();
+            rig.store();
+            rig.now += Duration::from_secs(5);
+            seconds
+        });
+        assert_eq!(seconds[0], seconds[1]);
+        seconds[0]
+    };
+    let cases = [(false, 10), (true, 10), (true, 200)];
+    let under = |standing| cases.map(|(is_short, ran_ms)| drafts_after(standing, is_short, ran_ms));
+    assert_eq!(under(Standing::Alone), [15, 60, 0]);
+    assert_eq!(under(Standing::Fed(Duration::ZERO)), [2, 2, 0]);
+    assert_eq!(under(Standing::Unfed), [15, 15, 0]);
 }

@@ -163,7 +163,12 @@ impl Driver {
         let (mut now, mut inputs) = (self.ports.clock.uptime(), 0);
         while !self.incarnation.has_ended() {
             let standing = self.captures.standing(self.incarnation.usage().busy);
-            self.incarnation.set_conditions(standing, self.ports.platform.memory());
+            let are_cores_short = self.ports.restorer.scheduler.guests.is_in_use();
+            self.incarnation.set_conditions(
+                standing,
+                self.ports.platform.memory(),
+                are_cores_short,
+            );
             while self.incarnation.deadline().is_some_and(|deadline| deadline <= now) {
                 let meters = &self.ports.restorer.layers.meters;
                 self.incarnation.set_store_down(meters.is_whole_store_down());

@@ -217,8 +217,8 @@ impl Incarnation {
     }
 
     /// Says who would take the program over just now, and how full the executor is.
-    pub fn set_conditions(&mut self, standing: Standing, memory: Memory) {
-        (self.around.standing, self.around.memory) = (standing, memory);
+    pub fn set_conditions(&mut self, standing: Standing, memory: Memory, are_cores_short: bool) {
+        self.around = Conditions { standing, memory, are_cores_short, ..self.around };
     }
 
     /// Says what the wall clock reads, for a sleeper's alarm.
