@@ -18,7 +18,7 @@ use crate::PAGE_BYTES;
 use crate::hasher::{self, Hasher};
 use crate::page_sums::{PageSum, PageSums};
 use crate::savings::Lender;
-use crate::shadow::{HOT_CAPTURES, Shadow};
+use crate::shadow::{Glimpse, HOT_CAPTURES, Shadow};
 use crate::snapshot::{Copies, References};
 use crate::survey::Survey;
 use crate::table::Table;
@@ -48,6 +48,8 @@ pub(crate) struct Changes {
     /// How many captures there have been, and for each page the one that last took it, from 1.
     captures: u32,
     captured_in: Vec<u32>,
+    /// Of each page as it was last taken.
+    glimpses: Vec<Glimpse>,
     copies: Copies,
     sums: PageSums,
     shadow: Lender,
@@ -96,6 +98,7 @@ impl Changes {
             hashes,
             captures: 0,
             captured_in,
+            glimpses: Vec::new(),
             copies,
             sums,
             shadow: Lender::default(),
@@ -217,8 +220,11 @@ impl Changes {
             return;
         }
         let last_in = std::mem::replace(&mut self.captured_in[page], self.captures + 1);
-        let is_hot =
-            (1..=self.captures).contains(&last_in) && self.captures - last_in < HOT_CAPTURES;
+        self.glimpses.resize(self.glimpses.len().max(page + 1), Glimpse::default());
+        let glimpse = Glimpse::of(contents);
+        let is_hot = std::mem::replace(&mut self.glimpses[page], glimpse).resembles(glimpse)
+            && (1..=self.captures).contains(&last_in)
+            && self.captures - last_in < HOT_CAPTURES;
         self.copies.add_to_digest(page, hash);
         let (page, sum) = (narrow(page), PageSum::of(contents));
         self.sums.set(page, sum);

@@ -64,7 +64,7 @@ struct Slot {
     /// Where the page is, counting pages through the buffers.
     index: usize,
     sum: PageSum,
-    /// Whether a recent capture had the page too.
+    /// Whether a recent capture had the page too, and much as it is now.
     is_hot: bool,
 }
 

@@ -87,6 +87,19 @@ fn a_word_that_changes_costs_far_less_than_its_line() {
 }
 
 #[test]
+fn pages_that_are_filled_anew_do_not_take_the_copies_of_those_that_change_a_little() {
+    let (mut memory, mut random) =
+        (random_memory(12, 4, Mode::Portable), SmallRng::seed_from_u64(4));
+    let sizes = [0, 1, 2].map(|turn| {
+        let (garbage, counters) = memory.split_at_mut(8 * PAGE_BYTES);
+        random.fill_bytes(garbage);
+        counters.chunks_mut(PAGE_BYTES).for_each(|page| page[turn] ^= 1);
+        capture(&mut memory).len()
+    });
+    assert!(sizes[1] > 12 * PAGE_BYTES && sizes[2] < 9 * PAGE_BYTES, "{sizes:?}");
+}
+
+#[test]
 fn words_that_are_applied_twice_or_to_another_page_are_found_out() {
     let mut memory = random_memory(2, 2, Mode::Portable);
     let layers = Vec::from_iter((0..4).map(|turn| {
