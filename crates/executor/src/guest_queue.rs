@@ -14,7 +14,7 @@ use driftwood_protocol::pressure::Load;
 use parking_lot::Mutex;
 
 /// With fewer, captures get too much of the cores. With more, the kernel's tail comes back.
-const WOKEN_PER_CORE: usize = 5;
+const WOKEN_PER_CORE: usize = 6;
 /// Below this load the kernel's order does no harm, and is quicker.
 const QUEUEING_LOAD: f64 = 0.87;
 const QUEUEING_LASTS: Duration = Duration::from_secs(1);

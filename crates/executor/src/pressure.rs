@@ -4,7 +4,7 @@
 //! guests wait for a core says that, but hardly moves before the limit. So the demand is the cores in use, times a
 //! factor that grows with the wait:
 //!
-//! | Wait for each turn on a core | none | 120 ms | 240 ms | 500 ms |
+//! | Wait for each turn on a core | none | 135 ms | 270 ms | 500 ms |
 //! |---|---|---|---|---|
 //! | Load, if no core is idle | 0.8 | 1 | 1.2 | 1.36 |
 //!
@@ -23,7 +23,7 @@ use crate::platform::CpuTimes;
 /// A busier executor works in larger batches, so its cores are full at under half of its capacity.
 const FACTOR_WITHOUT_WAIT: f64 = 0.8;
 /// The wait at which the factor is 1. Events' delay at p99 is then about twice as long.
-const FULL_WAIT: Duration = Duration::from_millis(120);
+const FULL_WAIT: Duration = Duration::from_millis(135);
 /// Far past that, guests pile up. So the factor is no more than this, and the square root of the wait in
 /// the next unit.
 const FACTOR_BELOW_ROOT: f64 = 0.9;
