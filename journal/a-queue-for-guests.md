@@ -2,6 +2,8 @@
 
 2027-01-10
 
+*The queue has since got [six places for each core, and the load is 1 at 135 ms](gos-capacity.md#what-was-changed).*
+
 ## The problem
 
 With [turns admitted](admitting-turns.md), five minutes at twice the capacity gave a steady 67% of it in good turns, with a p99 of 871 ms. That was the Go harness over HTTP, against a capacity of 96, beside other work.

@@ -85,6 +85,8 @@ In a storm, restores run at the weight of a preferred guest, and many at once. T
 
 ## The table for the release
 
+*This build's tighter admission [was taken back](tuning-admission.md#what-was-taken-back) before the release. [Go's later figures](gos-capacity.md#the-table) are higher.*
+
 This is the build with [the changes for 0.5.0](tuning-admission.md), against `b7b7bdf6`, both without LTO, from `python3 -m overload.table`. Four rigs ran side by side, with 1,600 Go programs or 500 Python ones, which is what fits in memory.
 The builds took turns for three sweeps of five steps of 16 s, and each round had other steps. The plot has the third. All else ran once.
 The host took cores away: the VM waited 103, 120 and 42 s for them in the old build's runs, and 371, 275 and 24 s in the new one's, which were two to four times as long. The third round is the fairest, and Go's loss shows there too.

@@ -2,6 +2,8 @@
 
 2027-01-10. It goes with [changed words](changed-words.md) and [rarer drafts](rarer-drafts.md), and the first of those describes the recorded drafts.
 
+*A [survey of each capture](gos-capacity.md#what-was-changed) has since replaced the trial that decided whether a program has references.*
+
 **The problem.** For each prompt an agent copies its whole conversation several times. The copies lie hundreds of kilobytes apart, and a block's compressor sees 16 KB. Larger blocks would make every page fault slower.
 
 **The design.** A page of which half repeats the layer's last 4 MB of plain blocks is stored as pieces: new bytes, and references to those blocks.
