@@ -34,4 +34,4 @@ So the entry of the sync is read beside the others. If that one does not come ba
 
 **Cost.** Users wait for one more reading of the journal in each move. A release takes a sync and a reading longer before that, or 500 ms if the journal does not answer.
 
-**What is left.** The old test damaged the ledger's header too, and the new one does not. If every copy of the header, or of the sync's own entry, goes bad in those milliseconds, or if the journal is that slow just then, the program still goes unread.
+**What is left.** The old test damaged the ledger's header too, and the new one does not. If every copy of the header, or of the sync's own entry, goes bad in those milliseconds, or if the journal is that slow just then, the program still goes unread (`expected_failure_a_program_outlives_such_damage_while_the_journal_is_slow`).

@@ -49,10 +49,12 @@ impl Cluster {
         own.extend(descendants[1..].iter().filter_map(|it| self.accesses.wanted().get(it)));
         let apps = self.apps_of_descendants(&program.spec);
         let shared = self.secrets.record().values.values();
-        let shared = shared.filter(|it| apps.iter().any(|app| it.binding.apps.contains(app)));
+        let is_theirs = |app: &String| apps.contains(&app.to_lowercase());
+        let shared = shared.filter(|it| it.binding.apps.iter().any(is_theirs));
         let values = shared.chain(own.iter().flat_map(|it| it.secrets.values()));
-        let former = apps.iter().flat_map(|it| self.secrets.former_of(it));
-        let former = former.chain(own.iter().map(|it| &it.former));
+        let former =
+            self.secrets.record().former.iter().filter(|it| it.0.is_empty() || is_theirs(it.0));
+        let former = former.map(|it| it.1).chain(own.iter().map(|it| &it.former));
         Ok(Hidden {
             values: values.map(|it| it.value.0.clone()).collect(),
             former: former.flat_map(|it| &it.kept).map(|it| it.0).collect(),
@@ -60,16 +62,21 @@ impl Cluster {
         })
     }
 
-    /// Its own, and all in which rules let it or its children start children. Those may have been removed since.
+    /// Its own, and all in which rules let it or its children start children. Those may have been removed since, and
+    /// their apps too. The names are in lower case, as in rules.
     fn apps_of_descendants(&self, spec: &Spec) -> BTreeSet<String> {
         let named_by = |rules: &[EgressRule]| {
-            Vec::from_iter(rules.iter().filter_map(|it| it.to.app()).map(String::from))
+            Vec::from_iter(rules.iter().filter_map(|it| it.to.app()).map(str::to_lowercase))
         };
-        let (mut apps, mut pending) = (BTreeSet::from([spec.app.clone()]), named_by(&spec.egress));
+        let (mut apps, mut pending) = (BTreeSet::new(), named_by(&spec.egress));
         while let Some(app) = pending.pop() {
-            let deployed = self.apps.deployed().get(&app).filter(|_| apps.insert(app.clone()));
-            pending.extend(deployed.into_iter().flat_map(|it| named_by(&it.manifest.egress)));
+            if apps.insert(app.clone()) {
+                let deployed =
+                    self.apps.deployed().iter().filter(|it| it.0.eq_ignore_ascii_case(&app));
+                pending.extend(deployed.flat_map(|it| named_by(&it.1.manifest.egress)));
+            }
         }
+        apps.insert(spec.app.to_lowercase());
         apps
     }
 

@@ -321,6 +321,26 @@ fn a_parents_trace_masks_the_secrets_of_its_descendants_and_not_the_reverse() {
 }
 
 #[test]
+fn a_parents_trace_masks_the_secrets_of_its_childrens_app_also_once_that_is_removed() {
+    let mut family = Family::new();
+    for value in ["an-old-one", "the-new-one"] {
+        let binding =
+            Binding { apps: ["B".to_owned()].into(), hosts: ["tool".parse().unwrap()].into() };
+        family
+            .world
+            .command(Command::SetSecret("OTHER".into(), Secret(value.into()), binding))
+            .unwrap();
+    }
+    let shown = |family: &Family| {
+        let hidden = family.world.cluster.hidden_from(family.id("p")).unwrap();
+        hidden.mask().text("an-old-one the-new-one", <_>::default())
+    };
+    assert_eq!(shown(&family), "[masked] [masked]");
+    family.world.command(Command::RemoveApp("B".into())).unwrap();
+    assert_eq!(shown(&family), "[masked] [masked]");
+}
+
+#[test]
 fn neither_forks_nor_orphans_nor_their_children_fall_back_on_the_clusters_secret() {
     let mut family = Family::new();
     family.set_secret("p", "alice");

@@ -64,3 +64,49 @@ impl Incarnation {
         Span { from: from.max(self.span.from), ..self.span }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::control::Assignment;
+    use driftwood_protocol::{Boot, Epoch, History};
+    use driftwood_worker::Event;
+
+    use super::*;
+    use crate::incarnation::action::Input;
+    use crate::mail::Mail;
+
+    fn actions_after(incarnation: &mut Incarnation, input: Input) -> Vec<Action> {
+        incarnation.handle(Duration::ZERO, input);
+        std::iter::from_fn(|| incarnation.poll_action()).collect()
+    }
+
+    #[test]
+    fn the_worker_goes_only_once_what_was_written_during_the_first_reading_has_been_read_too() {
+        for last in [LogRead::Lost, LogRead::Sound(Position(12))] {
+            let mut history = History::default();
+            history.open(Epoch(1), Boot(1), Position(0));
+            let (spec, permit, holders, witnesses, limits, anchors) = Default::default();
+            let assignment =
+                Assignment { spec, epoch: Epoch(1), history, permit, holders, witnesses };
+            let it = &mut Incarnation::new(assignment, limits, anchors);
+            actions_after(it, Input::Restored(Box::new(Ok(Default::default()))));
+            actions_after(it, Input::Event(Event::Agreed));
+
+            let first = actions_after(it, Input::Mail(Mail::Release(Position(5))));
+            assert!(
+                matches!(first[..], [Action::ReadLog(Span { from: Position(5), .. })]),
+                "{first:?}"
+            );
+            assert!(actions_after(it, Input::LogRead(LogRead::Sound(Position(9)))).is_empty());
+            assert_eq!(it.halted_for().map(|it| it.from), Some(Position(9)));
+
+            let actions = actions_after(it, Input::LogRead(last));
+            let is_refused =
+                actions.iter().any(|it| matches!(it, Action::Answer(Report::NotReleased(_))));
+            let is_dropped = actions.iter().any(|it| matches!(it, Action::DropWorker));
+            let is_lost = last == LogRead::Lost;
+            assert_eq!((is_refused, is_dropped, it.has_ended()), (is_lost, !is_lost, !is_lost));
+            assert!(it.halted_for().is_none());
+        }
+    }
+}
