@@ -155,7 +155,7 @@ impl Rig {
                 let is_new = |id| !node.replicas.contains(id) && !node.warm.contains_key(id);
                 let per_s = 1.0 / f64::from(COUNTED_S);
                 match order {
-                    Order::Release(_) => self.figures.moves_per_s += per_s,
+                    Order::Release(..) => self.figures.moves_per_s += per_s,
                     Order::Prepare(it, _) if is_new(&it.spec.id) => {
                         self.figures.far_moves_per_s += per_s
                     }
