@@ -53,4 +53,51 @@ Both were on trial for eight captures, and a wake begins a new trial. An agent t
 
 ## The table
 
-It has yet to be made with release builds.
+**The aim is missed.** One executor now serves about 140 Go turns a second with a p99 of about 200 ms. `b7b7bdf6` serves at least 173, with a p99 near a second, and keeps a p99 of 250 ms only up to 80 or 100.
+
+Both are release builds without LTO, on a 32-core EPYC VM that did nothing else. They took turns, three times each, and the new checkout's benchmark drove both. Three clusters ran side by side, each with 1,500 agents, four cores for executors and four for all else.
+
+```sh
+cd benchmarks; sudo taskset -c 0-7 python3 -m overload sweep --binary BINARY --executors 1 --programs 1500 \
+    --capacity 100 --seconds 17 --percents 80 100 115 130 145 160 175    # also --transport ws, and --executors 2 --cores 2
+```
+
+A cell has the three rounds. In the third, the host took cores away from both builds: the VM waited 382 and 391 s for them, against under 1 s in the others. Every answer was checked, and none was wrong.
+
+| | One executor, HTTP | One executor, WebSockets | Two executors of two cores, HTTP |
+|---|---|---|---|
+| Best goodput of `b7b7bdf6`, turns a second | 173, 173, 106 | 172, 170, 109 | 168, 166, 99 |
+| Its p99 there, ms | 871, 955, 2,089 | 955, 1,585, 1,660 | 2,188, 1,047, 1,148 |
+| Its best with a p99 of 250 ms | 101, 76, none | none, 77, none | none |
+| **Best goodput now** | **142, 139, 98** | **127, 134, 101** | **109, 110, 80** |
+| Its p99 there, ms | 191, 209, 209 | 191, 240, 209 | 240, 229, **263** |
+| The worst p99 of any step now, ms | 209, 209, **251** | **263,** 240, **302** | **288, 251, 316** |
+| Good turns of 175 offered in the third round, before and now | 0; 93 | 0; 80 | 0; 80 |
+
+- In the first two rounds the old build's best was the sweep's last step, so its limit is higher still. The new build has at most 81% of it over HTTP, 76% over WebSockets and 66% with a standby. In the third round, where the old build did collapse, it had 92%, 93% and 80%.
+- **0.5.0 was not in this comparison,** so what the changes gain together has not been measured on a quiet machine, and the figures at the top are of another one. The gains by themselves suggest a quarter on one executor.
+- The last steps come over a minute after the cores have filled, so they include drafts that had been put off. Sleep can be put off for two minutes, which is about as long as a sweep, so a longer overload may have a few percent fewer turns.
+
+## What it costs elsewhere
+
+These are development builds, before and after, side by side on reserved cores of an overloaded machine, once each. The second rig's cores were about 4% slower, by the anchors' and the guests' CPU.
+
+| | Before | After |
+|---|---|---|
+| The C relay, 133 programs: µs an event; p50/p99 of the median second | 90; 16/42 ms | 92; 21/49 ms |
+| Its p99 over the whole run, start included. 0.5.0 had 401 ms beside them | 110 ms | 1,122 ms, which is not explained |
+| Twelve SDK agents in three languages: bytes an event sent to standbys; held; stored | 6,727; 3,156; 749 | 6,804; 3,328; 865 |
+| Their captures, µs an event | 124 | 110 |
+| Python agents at twice the old capacity, without the change to copies: good turns; p99 | 35; 240 ms | 46; 251 ms, and 380 in one earlier step |
+
+Drafts for standbys are made when they were, so a failover has as much to replay. That was read and tested in the state machine, and not timed. The longer restart of a lone executor was not timed either.
+
+**The fixes since 0.5.0** show no cost for an event. Before these changes the relay took 90 µs in a development build, and 82 in 0.5.0's release build, and a Go profile had no new function in it. That is a bound, since no two builds of one kind were compared.
+
+## What stands in the way
+
+With all but the change to copies, past the capacity: the guests' own code had 50% of the cores, the rest of their threads 15, captures 14, the I/O threads 12, all else 6, and 3 were idle. At its best the old build had 60 to 68, 17 to 20, 4, 9, 3 and none.
+
+- **Captures.** A Go agent's collector goes through its whole heap in a few turns, so a draft after 150 ms of running compresses megabytes of garbage. With a standby there is one every 2 s, which is why two executors are furthest behind. The old build left them undone. Only a longer replay would win that back, or a guest that says which of its pages are free.
+- **The I/O thread** wakes a program's task for each tick's events, even while its guest waits in the queue.
+- **The idle 3%** appeared once captures had no backlog to fill it with. We did not find its cause.
