@@ -135,9 +135,11 @@ impl Replica {
         self.worked_for(now) <= ROUND_TIMEOUT.max(self.previous_round.unwrap_or_default())
     }
 
-    /// Whether it has all but the last moments of the program.
+    /// Whether it has loaded the program's memory, and has replayed all but the last moments.
     pub fn is_close(&self) -> bool {
-        self.previous_round.is_some_and(|it| it <= CLOSE_ROUND) && !self.has_stalled
+        self.rounds > ROUNDS_MIN
+            && self.previous_round.is_some_and(|it| it <= CLOSE_ROUND)
+            && !self.has_stalled
     }
 
     pub fn is_move(&self) -> bool {

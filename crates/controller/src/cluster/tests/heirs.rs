@@ -50,12 +50,12 @@ fn one_of_two_standbys_that_stay_slow_is_replaced_and_a_lone_slow_one_is_not() {
 
 #[test]
 fn a_victim_in_the_middle_of_a_move_goes_to_its_standby_unless_the_move_has_caught_up() {
-    for (has_caught_up, heir) in [(false, "e1"), (true, "e3")] {
+    for (rounds, heir) in [(0, "e1"), (1, "e1"), (2, "e3")] {
         let mut world = one_program(4);
         world.node("e3").never_finishes_replicas = true;
         world.ask(migrate("p0", "e3"));
-        world.pass(TICK);
-        if has_caught_up {
+        for _ in 0..rounds {
+            world.pass(TICK);
             world.report("e3", Report::Prepared(world.incarnation("p0"), Ok(())));
         }
         world.is_journal_down = true;
@@ -63,6 +63,6 @@ fn a_victim_in_the_middle_of_a_move_goes_to_its_standby_unless_the_move_has_caug
         let has_begun = world.node("e1").received.iter().any(|it| matches!(it, Order::Prepare(..)));
         world.is_journal_down = false;
         world.run_until_idle();
-        assert_eq!((&*world.owner("p0"), has_begun), (heir, !has_caught_up));
+        assert_eq!((&*world.owner("p0"), has_begun), (heir, heir == "e1"));
     }
 }
