@@ -58,6 +58,7 @@ impl Cluster {
             let avoid = self.fleet.program(id).and_then(Program::failed_on);
             if self.may_be_placed(id) && !self.assign(id, avoid) {
                 self.policies.recovery.handle_passed_over();
+                self.fleet.change(id, |it| it.waiting.handle_passed_over(self.now));
                 self.reassign_after(id, recovery::PASSED_OVER_FOR);
             }
         }

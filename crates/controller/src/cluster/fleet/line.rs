@@ -12,6 +12,8 @@ use super::{Activity, Executor, Fleet, Program};
 
 /// A former owner, and two standbys.
 const FILES_ON_MAX: usize = 3;
+/// After so many turns in vain a program goes to the back, or a hundred that fit nowhere would take all turns.
+const TURNS_IN_PLACE: u32 = 3;
 
 /// What decides when and where a program is restored next. It is forgotten once the program is live.
 #[derive(Clone, Copy, Default)]
@@ -23,11 +25,17 @@ pub struct Waiting {
     /// The memory that it took, as far as this leader knows. A sleeper takes none.
     bytes: Option<u64>,
     was_asleep: bool,
+    /// How often no executor would do when it had its turn, and when that last happened.
+    passed_over: (u32, Duration),
     /// Executors that have found its files on their disks, as after a restart.
     files_on: [Option<Boot>; FILES_ON_MAX],
 }
 
 impl Waiting {
+    pub fn handle_passed_over(&mut self, now: Duration) {
+        self.passed_over = (self.passed_over.0.saturating_add(1), now);
+    }
+
     pub fn was_asleep(&self) -> bool {
         self.was_asleep
     }
@@ -36,8 +44,8 @@ impl Waiting {
 /// Fields are compared in order, and less goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// Whether nobody has asked for it, and whether it was asleep.
-    pub urgency: (bool, bool),
+    /// When it was sent to the back, whether nobody has asked for it, and whether it was asleep.
+    pub urgency: (Option<Duration>, bool, bool),
     /// Restores that are under way together on one executor share their reading of a log.
     log: Option<Boot>,
 }
@@ -54,7 +62,12 @@ impl Program {
         // A stop may cease to need an owner at any moment, so it is looked at in every tick.
         (is_in_line && self.needs_owner_at.is_some() && !self.record.stopping).then(|| {
             let log = self.record.history.latest.spans.last().map(|it| it.log);
-            PlaceInLine { rank: Rank { urgency: (!is_asked_for, was_asleep), log }, files_on }
+            let (count, at) = self.waiting.passed_over;
+            let sent_back_at = (count >= TURNS_IN_PLACE).then_some(at);
+            PlaceInLine {
+                rank: Rank { urgency: (sent_back_at, !is_asked_for, was_asleep), log },
+                files_on,
+            }
         })
     }
 

@@ -204,7 +204,8 @@ impl Program {
     /// store for long, and so may that of a move whose source has been lost.
     pub fn has_doubtful_replica(&self) -> bool {
         self.replica.as_ref().is_some_and(|it| {
-            it.purpose == Purpose::Suspicion || self.failover.is_some() && !it.is_close()
+            it.purpose == Purpose::Suspicion
+                || it.is_move() && self.failover.is_some() && !it.is_close()
         })
     }
 

@@ -54,6 +54,11 @@ impl Executor {
         (FIRST_PER_CORE * self.cores()).max(FIRST_MIN)
     }
 
+    /// Whether its restores wait for the store, while it has the files of programs that wait in line. Those need no turn.
+    pub fn waits_for_store_with_files(&self) -> bool {
+        self.vitals.store_down && self.first_in_line_with_files().is_some()
+    }
+
     /// Whether a program of so many `bytes` would not have to be stopped again at once. That is an estimate, which
     /// keeps nobody waiting for good: one program at a time needs only some room.
     pub fn has_memory_to_restore(&self, bytes: u64) -> bool {

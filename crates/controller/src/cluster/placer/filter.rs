@@ -50,8 +50,11 @@ impl Case<'_> {
 
     /// This rules nobody out. It is better to wait for a fit executor than to go to an unfit one.
     pub(super) fn lacks_time_to_restore(&self, it: &Executor) -> bool {
-        self.to_restore_on(it).is_some_and(|program| !program.is_at_hand_on(it.boot, self.now))
-            && !it.has_time_to_restore(self.now)
+        let needs_turn = |of: &Program| {
+            !(of.is_at_hand_on(it.boot, self.now)
+                || it.waits_for_store_with_files() && of.has_files_on(it.boot))
+        };
+        self.to_restore_on(it).is_some_and(needs_turn) && !it.has_time_to_restore(self.now)
     }
 
     /// The program, if the wish is for a restore that the executor has not begun already.

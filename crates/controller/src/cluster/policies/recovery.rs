@@ -69,12 +69,15 @@ impl Recovery {
         let able = fleet.executors().values().filter(|it| it.has_memory_to_restore(0));
         let class = |it: &Executor| it.fitness().max(Fitness::Overloaded);
         let fittest = able.clone().map(class).min().filter(|it| *it <= Fitness::Draining)?;
-        let mut takers =
-            able.filter(|it| it.has_time_to_restore(now) && class(it) == fittest).peekable();
+        let may_take = |it: &&Executor| {
+            class(it) == fittest && (it.has_time_to_restore(now) || it.waits_for_store_with_files())
+        };
+        let mut takers = able.filter(may_take).peekable();
         takers.peek().filter(|_| self.passed_over < PASSED_OVER_PER_TICK_MAX)?;
         let with_files = takers.filter_map(|it| {
             let (its, id) = it.first_in_line_with_files()?;
-            (its.urgency == rank.urgency).then_some((it.restores().len(), id))
+            (its.urgency == rank.urgency || it.vitals.store_down)
+                .then_some((it.restores().len(), id))
         });
         Some(with_files.min().map_or(first, |(_, id)| id))
     }

@@ -65,7 +65,7 @@ impl Cores {
     }
 
     fn pass(&mut self, world: &mut World, time: Duration) {
-        for tick in 0..time.div_duration_f64(TICK).round() as u32 {
+        for tick in 0..time.as_millis() / TICK.as_millis() {
             for name in world.executor_names() {
                 let all = world.restores_on(&name);
                 let share = TICK * CORES / u32::try_from(all.len()).unwrap().max(CORES);
@@ -266,4 +266,33 @@ fn a_stop_of_a_program_that_waits_for_room_ends_once_no_anchor_is_owed_its_outpu
     world.pass(secs(40));
 
     assert_eq!(world.inspect(&name).program.outcome, Some(Outcome::Stopped));
+}
+
+#[test]
+fn hundreds_of_programs_that_fit_nowhere_keep_no_small_one_waiting() {
+    let mut world = World::with_programs(3, 3, 208);
+    let large = Vec::from_iter((0..200).map(|it| world.incarnation(&format!("p{it}")).program));
+    world.lose_all_executors();
+    ask_for(&mut world, &large);
+    world.boot("e0", "r0");
+    let boot = world.node("e0").hello.boot;
+    large.iter().for_each(|id| world.cluster.fleet.handle_too_large(*id, boot, 1, String::new()));
+    world.pass(secs(5));
+    assert_eq!(world.load("e0"), 8);
+}
+
+#[test]
+fn restores_that_wait_for_the_store_hold_up_no_program_whose_files_are_at_hand() {
+    let mut world = World::with_programs(3, 3, 60);
+    let ids = Vec::from_iter((0..60).map(|it| world.incarnation(&format!("p{it}")).program));
+    let draft = world.draft("p59", 1);
+    world.lose_all_executors();
+    ask_for(&mut world, &ids[..59]);
+    world.boot_slow("e0");
+    world.report("e0", leftover_chain(ids[59], draft));
+    world.pass(secs(1));
+    world.node("e0").vitals.store_down = true;
+    world.pass(secs(1));
+    let restores = world.restores_on("e0");
+    assert_eq!((restores.len(), restores[8].program), (9, ids[59]));
 }

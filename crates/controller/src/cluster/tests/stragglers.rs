@@ -1,6 +1,6 @@
 //! A restore that is late is raced by an executor that is likely to win.
 
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, Report, Status};
 
 use super::world::*;
 use crate::view::ProgramState;
@@ -91,4 +91,19 @@ fn an_executor_that_was_given_many_slow_restores_after_quick_ones_is_relieved_of
     world.boot("e1", "r1");
     world.pass(secs(8));
     assert!(world.restores_on("e0").len() <= 16, "{}", world.restores_on("e0").len());
+}
+
+#[test]
+fn a_rival_that_is_no_standby_gets_the_victim_that_it_has_won() {
+    let mut world = with_checkpoints(4, 1);
+    (world.node("e1").restores_slowly, world.node("e2").never_finishes_replicas) = (true, true);
+    world.kill(&["e0"]);
+    world.node("e3").is_seeded_slowly = true;
+    world.fall_behind("e3", "p0");
+    world.pass(secs(1));
+    let id = world.incarnation("p0");
+    world.report("e1", Report::Status(id, Status::Stalled("a pigeon".into())));
+    world.report("e2", Report::ReplicaStalled(id));
+    world.pass(secs(1));
+    assert_eq!(world.owner("p0"), "e3");
 }
