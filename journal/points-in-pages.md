@@ -56,6 +56,11 @@ The same work took 158, 168 and 218 ms in three runs, so smaller differences mea
 A checkpoint's CPU includes two seconds of idle ticks. The pages, the stream and the missing archives were built as one change, and were not timed apart. The rows of checkpoints are the pages' alone.
 
 All 162 tests of rollouts, rewinds, backups, keys and long sleeps, with 400 new sequences of releases, also passed with pages of two points and none in the record.
+So did 180 new seeds of the simulation, whose programs otherwise seldom have enough points for a page.
+
+Real processes were run once, with no run of the old build beside them: `stall.py --cases leader --points 64 --programs 64 --lang c-heap`. A rack and the leader were lost, the worst of 17 victims waited 0.49 s, and no history had a gap.
+
+One of 85 other new seeds failed, for a cause that has nothing to do with pages, and that is not fixed. An executor with a faulty processor was asked for a trace of a program that had never run on it, and answered that the replay diverged. The leader asks no other then.
 
 ## Znodes
 
