@@ -19,6 +19,8 @@ The leader cannot tell what a restore will cost. A record has the size of the ch
 | **Any other executor begins with two restores for each core,** and at least three. | If each has 4 s to replay, that is 8 to 12 s. |
 | **A restore that took under 2 s makes way for three,** up to 64 more for each core. | 600 small programs take six rounds on four cores: 8, 24, 72, 216, 264 and 16. Reading the log does not count, since restores share it. |
 | **It gets one more every 4 s in any case.** | Restores that are huge, or wait for a store that is out, then hold the others up for 4 s. The first quick one opens the way for the rest. |
+| **While it lacks the store, a program whose files it has needs no turn.** | [Restores that hang would be ahead of it.](bugs/the-line-of-restores-could-clog.md) |
+| **A program that no executor will do for goes to the back after three turns.** | So would programs that fit nowhere. |
 | **Every restore reserves memory,** on a standby too, and none may take an executor to 95%. | The size is the mean of the former owner's programs that were awake, or for a new leader that of the checkpoint. It is reserved until 3 s after the program runs, and a sleeper reserves none. |
 | **The rest wait in one line:** those that an anchor asks for, then those that were awake, then sleepers. | Within each, programs of one log are neighbours, so that they share its reading. |
 | **An executor first takes programs whose files it has.** | After a restart its disk still has the chains that it held, with drafts that are at most 30 s old. Any other executor downloads the checkpoint, and replays up to three minutes. |
@@ -43,11 +45,11 @@ None of these was built.
 
 ## What the simulation found
 
-It had no restore that took time. Its workers can now need 2 s of their machine's one core, and `StaggeredReturn` brings one of five executors back early. Without the line, a user waited for over 30 s in eight seeds of eight.
+It had no restore that took time. Its workers can now need 2 s of their machine's one core, and `StaggeredReturn` brings one of five executors back early. Without the line, a user waited for over 30 s in eight seeds of eight. That was the scenario's first form.
 
 With the first version of the line, seven seeds of forty still failed. In the two that we read, programs had been idle at their last checkpoints. **A sleeper is taken over in no time,** so the first executor earned its way to all of them, and paid when they woke.
 A wake is far cheaper than the simulation made it, but the hole was real: a fleet has ten times as many sleepers as fit in its memory, and the first few executors would have had them all. Hence the rule of twice the share.
-The scenario's programs now all have records to replay, and the rule has a test in the state machine.
+The scenario's programs now all have records to replay, and 32 seeds of 32 pass. The rule has a test in the state machine.
 
 ## What is left
 

@@ -9,7 +9,7 @@ With 150 programs, that executor was evicted for its own restores.
 
 **Fix.** Programs that have no standby left wait in one line, and an executor is given only what it can soon finish and has memory for. [Pacing restores](../pacing-restores.md) has the rules, and what else was weighed.
 
-In the same case, with a development build on cores of its own, the last user was answered 11.0 s after every executor was up, and each executor ended with 14 to 16 programs. That is one run.
+In the same case, with a development build on cores of its own, the last user was answered 11.0 s after every executor was up, and each executor ended with 14 to 16 programs. With 150 programs of half the work it took 12.6 s, and each ended with 28 to 31. Each ran once.
 
 **Tests.** The simulation's `StaggeredReturn` has restores that take time, and `controller/src/cluster/tests/restores.rs` has thirty executors that return one by one, after an outage or a partition, with and without changes of leader.
 
