@@ -171,10 +171,22 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Kept points that are whole in themselves](points-that-are-whole.md)
 - [What a token, a guest or a user can fill through a command](pools-and-shares.md)
 - [Three independent reviews of 0.5.0](reviews-of-0.5.0.md)
+- [Two independent reviews of the changes for speed](reviews-of-the-changes-for-speed.md)
 - [State is what has changed, and it is matched by name](state-is-what-has-changed.md)
 - [What a closed request is owed](what-a-closed-request-is-owed.md)
 - [What an answer may claim](what-an-answer-may-claim.md)
 - [Which code a program should run](which-code-a-program-should-run.md)
+- [Calming the moves](calming-the-moves.md)
+- [Giving a benchmark's programs full histories](full-histories-in-a-minute.md)
+- [Where a Go turn's CPU goes](gos-capacity.md)
+- [One connection to each bookie for seals and heirs](one-connection-for-seals.md)
+- [Pacing restores](pacing-restores.md)
+- [A history's points in pages](points-in-pages.md)
+- [Racing stragglers](racing-stragglers.md)
+- [Reading a lost log once](reading-a-lost-log-once.md)
+- [Slow heirs](slow-heirs.md)
+- [The full load with histories](the-full-load-with-histories.md)
+- [What an heir waits for](what-an-heir-waits-for.md)
 
 ## Replaced decisions
 

@@ -1,6 +1,6 @@
 """Draws goodput and p99 against the offered load, from sweeps that were saved with --out.
 
-    python3 -m overload.plot ../docs/images/overload.svg before=old.json after=new.json
+    python3 -m overload.plot overload.svg before=old.json after=new.json
 
 A name may come twice. Sweeps of the same agent and transport share a column. It needs matplotlib.
 """

@@ -683,3 +683,28 @@ The independent reviews that found these were made by models.
 - [A sum that began as `0` is refused in its first upgrade from 0.5.0](a-sum-that-began-as-0-is-refused-from-0.5.0.md)
 - [A way back is lost if its checkpoint is damaged just before the upgrade](a-way-back-is-lost-with-a-damaged-checkpoint.md)
 - [No large file could be copied into a paused program](cp-into-a-paused-program-failed.md)
+- [A `connect` that was given up kept its stream](a-connect-that-was-given-up-kept-its-stream.md)
+- [A failover cost more with every kept point](a-failover-cost-more-with-every-kept-point.md)
+- [`[lifetime] idle` removed a paused rescue](a-lifetime-removed-a-paused-rescue.md)
+- [A Python build with a Rust extension failed under `make -j4`](a-python-build-failed-under-parallel-make.md)
+- [A refused repeat said `not-sent` of a call that had been sent](a-refused-repeat-said-not-sent.md)
+- [The client sent a `Request`'s stream again after a redirect](a-requests-stream-was-sent-again.md)
+- [A rollback accepted the loss of a program's records](a-rollback-accepted-lost-records.md)
+- [A simulated faulty processor shared its machine code](a-simulated-faulty-processor-shared-its-code.md)
+- [A slow disk or core made a fourth copy of a heap](a-slow-disk-made-a-fourth-copy-of-a-heap.md)
+- [A slow machine kept turns waiting for 27 s](a-slow-machine-kept-turns-waiting-for-27-s.md)
+- [A web stream's `read` settled late](a-streams-read-settled-late.md)
+- [A write overtook those that waited for a stream to open](a-write-overtook-those-that-waited.md)
+- [`claim-store` lifted the bar of a store whose disk was not mounted](claim-store-lifted-the-bar-of-an-unmounted-store.md)
+- [After a failover or a move, each program with a history read its old log by itself](each-victim-read-the-whole-lost-log.md)
+- [Moves for load kept slow executors from being evicted](moves-for-load-kept-slow-executors-from-being-evicted.md)
+- [Paused rescues had dead ends](paused-rescues-had-dead-ends.md)
+- [Python's `shutdown(1)` shut the wrong half](python-shut-the-wrong-half.md)
+- [A rescue lacked a turn that was answered just before a fatal timer](rescue-lacked-a-turn-before-a-fatal-timer.md)
+- [Two new seeds that failed among the changes for speed](seeds-that-failed-among-the-changes-for-speed.md)
+- [`std::stoi` of a word ended a Python program](stoi-ended-a-python-program.md)
+- [The deleter compared every key with every layer](the-deleter-compared-every-key-with-every-layer.md)
+- [The first executor back from an outage got every program](the-first-executor-back-got-every-program.md)
+- [The line of restores could clog](the-line-of-restores-could-clog.md)
+- [The metadata store did not recover from overload](the-metadata-store-did-not-recover-from-overload.md)
+- [`trace` showed three more forms of a secret](trace-showed-three-more-forms-of-a-secret.md)
