@@ -38,7 +38,8 @@ const STOPS = {
 byId("rollout").addEventListener("submit", (event) => {
   event.preventDefault();
   const form = /** @type {HTMLFormElement} */ (event.target);
-  const { app, current, wayBack } = form.dataset;
+  const { app } = form.dataset;
+  const { current, wayBack } = form.querySelector("data").dataset;
   const [label, route, body, warning] = COMMANDS[/** @type {HTMLButtonElement} */ (event.submitter).value];
   const to = (route === "rollback" && Number(form.querySelector("select").value)) || undefined;
   // The leader refuses if a deploy has come between the dialog and its answer.
@@ -79,9 +80,18 @@ export function draw(name, apps) {
   /** @type {Fact<Revision[]>} */
   const revisions = know(`${path}/revisions`);
   present(byId("revisions"), revisions, (all) => grid(["Revision", "Deployed", "Changes", "Programs", "Failed"], all.toReversed().map((it) => revisionRow(it, app))));
-  present(byId("rollout"), apps, () => [h("p", {}, progress(app.rollout)), controls(app, revisions.value ?? [])]);
+  keepingChoice(app.name, () => present(byId("rollout"), apps, () => [h("p", {}, progress(app.rollout)), controls(app, revisions.value ?? [])]));
   byId("stragglers").hidden = !app.rollout;
   if (app.rollout) present(byId("stragglers"), know(`${path}/stragglers`), stragglers);
+}
+
+/** The menu's choice stands while it is on offer for the same app. @param {string} app @param {() => void} redraw @returns {void} */
+function keepingChoice(app, redraw) {
+  const before = byId("rollout").querySelector("select");
+  const chosen = before?.form.dataset.app === app ? before.value : "";
+  redraw();
+  const menu = byId("rollout").querySelector("select");
+  if (menu.value !== chosen && [...menu.options].some((it) => it.value === chosen)) menu.value = chosen;
 }
 
 /** @param {Rollout?} rollout @returns {boolean} */
@@ -116,8 +126,9 @@ function controls({ name, revision: current, rollout }, revisions) {
   const wayBack = revisions.find((it) => it.way_back)?.revision ?? "";
   const usual = h("option", { value: "" }, `to the revision before${wayBack && `, which is ${wayBack}`}`);
   const target = h("select", { "aria-label": "Where a rollback goes" }, usual, earlier.toReversed());
-  const shown = { "data-app": name, "data-current": current, "data-way-back": wayBack };
-  return h("form", shown, verbs.map((value) => h("button", { value }, COMMANDS[value][0])), target);
+  // An element is replaced when its attributes change. If that were the form, a click under way would be lost.
+  const shown = h("data", { hidden: "", "data-current": current, "data-way-back": wayBack });
+  return h("form", { "data-app": name }, verbs.map((value) => h("button", { value }, COMMANDS[value][0])), target, shown);
 }
 
 /** @param {Straggler[]} all @returns {unknown} */

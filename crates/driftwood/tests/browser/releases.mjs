@@ -51,4 +51,12 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await press("Promote");
   await page.locator("#toast").getByText("revision 5, and not 4").waitFor();
   assert.ok(ask("apps")[0].rollout.kind.canary);
+
+  // A refresh that changes the menu leaves the operator's choice.
+  const menu = page.getByLabel("Where a rollback goes");
+  await menu.getByText("to revision 4").waitFor({ state: "attached" });
+  await menu.selectOption("1");
+  deployCanary("later");
+  await menu.getByText("to revision 5").waitFor({ state: "attached" });
+  assert.equal(await menu.inputValue(), "1");
 });
