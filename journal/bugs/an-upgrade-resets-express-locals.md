@@ -14,7 +14,15 @@ In Python, an attribute that the project assigns on a library's module, as in `o
 
 **Tests.** `what is stored on a library's function is state` in `languages/typescript/carrying.mjs`, and `what_the_project_stores_in_a_librarys_module_is_state` in `languages/python/carrying.py`.
 
-**Cost.** More upgrades need an entry: for Express's cache of views once that is in use, for an `app` that is made after the start, and for a list or an object that a Python program puts in a library's module. The start makes a shallow copy of each such module's names.
+**Cost.** More upgrades need an entry: for Express's cache of views once that is in use, for an `app` that is made after the start, and for a list or an object that a Python program puts in a library's module and changes after the start. The start makes a shallow copy of each such module's names.
+
+## A library that is configured once blocked a rollback
+
+A second review found that `sys.path = ['lib'] + sys.path` at import now stopped an upgrade or a rollback, as being in neither `keep` nor `drop`. No release had that. Only a library's scalars and code were noted at the start, so any list counted as changed.
+
+The start now copies the attributes that the project assigns, and they are compared like its own variables. To take the same object for unchanged would have lost what was appended to it. To learn the names, the start reads the project's loaded files once and searches them for `.name =`, since to parse them would slow every start. An assignment that this misses, as in `a.x, a.y = …`, still needs an entry.
+
+The test is `what_is_stored_in_a_library_at_the_start_and_stays_so_is_a_constant`.
 
 ## What is left
 

@@ -434,6 +434,23 @@ def what_the_project_stores_in_a_librarys_module_is_state():
     carried(code, lives=lives, keep=["json.said"], check="assert json.said == [1]")
 
 
+def what_is_stored_in_a_library_at_the_start_and_stays_so_is_a_constant():
+    code = """
+        import json, string, sys, types
+        sys.path = ['lib'] + sys.path
+        json.options = {'models': ['a']}
+        string.client = types.SimpleNamespace(tries=1)
+        notes = []
+    """
+    check = "assert notes == [1] and json.options == {'models': ['b']}"
+    for is_reversed in (False, True):
+        options = {"lives": "notes.append(1)", "keep": ["notes"], "is_reversed": is_reversed}
+        carried(code, code.replace("'a'", "'b'"), check=check, **options)
+    stopped(409, ["`json.options`"], code, lives="json.options['models'].append('c')")
+    stopped(409, ["`json.options`"], code, lives="json.options = {}")
+    stopped(409, ["`string.client`"], code, lives="string.client.tries = 2")
+
+
 def a_dry_run_drops_no_server_that_has_been_given_data_in_any_other_way():
     code = "import http.server\nserver = http.server.HTTPServer(('', 0), None, False)\n"
     for store in ["setattr(server, 'history', [])", "setattr(server, 'a' + 'b', [])", "vars(server).update(history=[])"]:

@@ -204,7 +204,7 @@ class Project:
                 place = self.find(dotted(module, owner, name)) if is_library else None
                 if not isinstance(place, Place) or is_code(place.value) or is_stateless(place.value):
                     continue
-                if id(place.value) not in self.named and not start.is_original(place.first, place.value):
+                if id(place.value) not in self.named and not self.is_unchanged(place.first, place.value):
                     found[place.name] = place
         return found
 

@@ -6,10 +6,13 @@ The copy shares scalars and code with the program, and keeps none of its other o
 
 import functools
 import itertools
+import os
+import re
 import sys
 import types
 from typing import Any, NamedTuple
 
+from . import source
 from .hidden import hides_state
 from .kinds import (
     Step,
@@ -40,6 +43,8 @@ _modules_of_build = 0
 _copies: dict[int, dict[str, Any]] | None = None
 # By id, what the names were bound to in each library's module that the project has a name for.
 _libraries: dict[int, dict[str, Any]] = {}
+# Copies of those of their attributes that the project assigns.
+_stored: dict[tuple[int, str], Any] = {}
 
 
 class Origin(NamedTuple):
@@ -168,7 +173,8 @@ def note() -> None:
     _copies = {}
     later = list(itertools.islice(sys.modules.values(), _modules_of_build, None))
     holders: dict[int, dict[str, Any]] = {}
-    for namespace in own_namespaces([sys.modules["__main__"], *later]):
+    namespaces = list(own_namespaces([sys.modules["__main__"], *later]))
+    for namespace in namespaces:
         holders[id(namespace)] = dict(namespace)
         for it in holders[id(namespace)].values():
             if issubclass(type(it), (type, types.FunctionType)) and it.__module__ == namespace.get("__name__"):
@@ -182,6 +188,20 @@ def note() -> None:
         values += [(_copies[holder][name], held[name]) for name in names]
     for first, value in values:
         copier.fill(first, value)
+    assigned = {name for it in namespaces for name in _assigned_attributes(it["__file__"])} if _libraries else set()
+    for library, held in _libraries.items():
+        for name in assigned & held.keys():
+            copier = _Copier(has_addresses=True)
+            _stored[library, name] = copier.fill(copier.declare(held[name]), held[name])
+
+
+def _assigned_attributes(path: str) -> set[str]:
+    """To parse would slow every start. One that is missed counts as changed, and one too many costs a copy."""
+    try:
+        with open(os.path.join(source.root, path), "rb") as file:
+            return {it.decode() for it in re.findall(rb"\.(\w+) *[+|]?=(?!=)", file.read())}
+    except OSError:
+        return set()
 
 
 def of_module(namespace: dict[str, Any]) -> dict[str, Any]:
@@ -193,9 +213,9 @@ def of_code(value: object) -> dict[str, Any]:
 
 
 def in_library(module: types.ModuleType, name: str) -> Any:
-    """Only what cannot change is known."""
+    """Only what the project assigns, and what cannot change, is known."""
     value = _libraries.get(id(module), {}).get(name, UNKNOWN)
-    return value if _is_leaf(value) else UNKNOWN
+    return value if _is_leaf(value) else _stored.get((id(module), name), UNKNOWN)
 
 
 def at(first: Any, step: Step) -> Any:
