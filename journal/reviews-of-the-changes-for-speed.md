@@ -7,7 +7,7 @@ Both read the changes as they were made, and then ran a release build of `29b98d
 A storm of 102 rounds on replicated stores checked 245,659 chained answers, through 210 suspicions and 38 races that a rival won. It had false suspicions, pauses around the verdict, cuts that left a log's tail on one journal node that only heirs could read, faults of journal and metadata nodes during seals, killed leaders and heirs, and executors that came back one by one.
 Nothing was replayed past a seal. The longest wait was 20.1 s, once, after all executors had returned on overloaded cores.
 
-It showed [two ways to clog the line of restores](bugs/the-line-of-restores-could-clog.md), which are mended. Users still wait for 82 to 109 s after memory has been full, as they did before. By reading, anchors count abandoned requests as waiting users, so nearly every program seems asked for. Having been sent back in the line also outranked that, which is mended.
+It showed [two ways to clog the line of restores](bugs/the-line-of-restores-could-clog.md), which are mended. Users still wait for 82 to 109 s after memory has been full, as they did before. By reading, anchors count abandoned requests as waiting users, so nearly every program seems asked for, and having been sent back in the line outranks that anyway.
 
 Not tried: five copies of the journal, old journal disks during a seal, and over 300 programs.
 

@@ -13,7 +13,6 @@ use super::{Activity, Executor, Fleet, Program};
 /// A former owner, and two standbys.
 const FILES_ON_MAX: usize = 3;
 /// After so many turns in vain a program goes to the back, or a hundred that fit nowhere would take all turns.
-/// One that is asked for still stays ahead of those that are not.
 const TURNS_IN_PLACE: u32 = 3;
 
 /// What decides when and where a program is restored next. It is forgotten once the program is live.
@@ -45,16 +44,10 @@ impl Waiting {
 /// Fields are compared in order, and less goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// Whether nobody has asked for it, when it was sent to the back, and whether it was asleep.
-    pub urgency: (bool, Option<Duration>, bool),
+    /// When it was sent to the back, whether nobody has asked for it, and whether it was asleep.
+    pub urgency: (Option<Duration>, bool, bool),
     /// Restores that are under way together on one executor share their reading of a log.
     log: Option<Boot>,
-}
-
-impl Rank {
-    pub fn was_sent_back(&self) -> bool {
-        self.urgency.1.is_some()
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,7 +65,7 @@ impl Program {
             let (count, at) = self.waiting.passed_over;
             let sent_back_at = (count >= TURNS_IN_PLACE).then_some(at);
             PlaceInLine {
-                rank: Rank { urgency: (!is_asked_for, sent_back_at, was_asleep), log },
+                rank: Rank { urgency: (sent_back_at, !is_asked_for, was_asleep), log },
                 files_on,
             }
         })
@@ -109,12 +102,6 @@ impl Fleet {
     /// The programs that wait for room, the most urgent first.
     pub fn line(&self) -> &BTreeSet<(Rank, ProgramId)> {
         &self.indexes.line
-    }
-
-    /// The first in line that nobody has asked for.
-    pub fn first_unasked_in_line(&self) -> Option<&(Rank, ProgramId)> {
-        let least = Rank { urgency: (true, None, false), log: None };
-        self.line().range((least, ProgramId(0))..).next()
     }
 
     /// The other programs that need an owner.

@@ -282,21 +282,6 @@ fn hundreds_of_programs_that_fit_nowhere_keep_no_small_one_waiting() {
 }
 
 #[test]
-fn a_program_that_was_sent_back_goes_first_if_it_is_asked_for() {
-    let mut world = World::with_programs(3, 3, 60);
-    let id = world.incarnation("p59").program;
-    world.lose_all_executors();
-    for _ in 0..3 {
-        world.cluster.fleet.change(id, |it| it.waiting.handle_passed_over(secs(1)));
-    }
-    ask_for(&mut world, &[id]);
-    world.boot_slow("e0");
-    world.pass(secs(1));
-    let restores = world.restores_on("e0");
-    assert!(restores.len() < 60 && restores.iter().any(|it| it.program == id), "{restores:?}");
-}
-
-#[test]
 fn restores_that_wait_for_the_store_hold_up_no_program_whose_files_are_at_hand() {
     let mut world = World::with_programs(3, 3, 60);
     let ids = Vec::from_iter((0..60).map(|it| world.incarnation(&format!("p{it}")).program));
