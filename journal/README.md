@@ -187,6 +187,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Slow heirs](slow-heirs.md)
 - [The full load with histories](the-full-load-with-histories.md)
 - [What an heir waits for](what-an-heir-waits-for.md)
+- [A rack's loss with full histories, against 0.5.0](a-rack-with-full-histories.md)
 
 ## Replaced decisions
 

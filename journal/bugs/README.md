@@ -708,3 +708,4 @@ The independent reviews that found these were made by models.
 - [The line of restores could clog](the-line-of-restores-could-clog.md)
 - [The metadata store did not recover from overload](the-metadata-store-did-not-recover-from-overload.md)
 - [`trace` showed three more forms of a secret](trace-showed-three-more-forms-of-a-secret.md)
+- [The dashboard forgot where a rollback was to go](the-dashboard-forgot-where-a-rollback-was-to-go.md)
