@@ -8,7 +8,7 @@ use driftwood_controller::Vault;
 use driftwood_image::Mode;
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::CodeKey;
-use driftwood_runtime::{Engine, Files, module_hash, prepare};
+use driftwood_runtime::{Artifact, Engine, Files, module_hash, prepare};
 
 /// How long [`Command::SetTimer`] waits.
 pub const TIMER: Duration = Duration::from_millis(700);
@@ -104,8 +104,6 @@ pub struct Build {
     pub module: Bytes,
     pub artifact_key: String,
     pub artifact: Bytes,
-    /// Machine code that is properly signed and multiplies wrongly, as on a faulty processor.
-    pub flawed_artifact: Bytes,
 }
 
 pub static BUILD: LazyLock<Build> = LazyLock::new(|| Build::of(include_str!("guest.wat")));
@@ -120,7 +118,6 @@ impl Build {
             artifact_key: hash.artifact_key(&engine.fingerprint()),
             hash,
             module: module.into(),
-            flawed_artifact: miscompile(&artifact).into(),
             artifact: artifact.into(),
         }
     }
@@ -137,15 +134,18 @@ pub fn engine() -> Engine {
     ENGINE.with(Engine::clone)
 }
 
-/// Changes the multiplier. Where the compiler has split it into pieces, they are left alone, and
+/// Machine code that multiplies wrongly, as on a faulty processor.
+///
+/// It changes the multiplier. Where the compiler has split it into pieces, they are left alone, and
 /// the test that needs a divergence fails.
-fn miscompile(artifact: &[u8]) -> Vec<u8> {
+pub fn miscompiled(artifact: &Artifact) -> Artifact {
+    let (artifact, key) = (artifact.bytes(), vault().code_key().clone());
     let mut flawed = artifact[..artifact.len() - CodeKey::TAG_BYTES].to_vec();
     for at in 0..flawed.len() {
         if flawed[at..].starts_with(&MULTIPLIER.to_le_bytes()) {
             flawed[at] ^= 2;
         }
     }
-    flawed.extend(vault().code_key().tag(&flawed));
-    flawed
+    flawed.extend(key.tag(&flawed));
+    engine().with_key(key).verify(flawed.into()).expect("it has just been signed")
 }

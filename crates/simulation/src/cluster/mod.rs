@@ -35,7 +35,6 @@ const RACKS: u8 = 3;
 /// Longer than a stall may be, so that the kill hides none.
 const TERMINATE_WITHIN: Duration = Duration::from_secs(50);
 const TRACK_EVERY: Duration = Duration::from_millis(100);
-const FLAWED_ARTIFACT_KEY: &str = "flawed";
 
 /// Whether users take one turn at a time, and stay away for so long that programs are left to the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -168,13 +167,10 @@ impl Cluster {
     pub async fn store(&self, build: &Build) {
         let led = self.controller_keys.lock().iter().find_map(|keys| keys.for_writing().ok());
         let (write_key, module_key) = (led.expect("a leader has keys"), build.hash.key());
-        for (stored_as, read_as, object) in [
-            (module_key.as_str(), &module_key, &build.module),
-            (&build.artifact_key, &build.artifact_key, &build.artifact),
-            (FLAWED_ARTIFACT_KEY, &build.artifact_key, &build.flawed_artifact),
-        ] {
-            let object = write_key.encrypt_to_vec(Place::Object(read_as), object).await;
-            self.objects.insert(stored_as, object.into());
+        for (key, object) in [(&module_key, &build.module), (&build.artifact_key, &build.artifact)]
+        {
+            let object = write_key.encrypt_to_vec(Place::Object(key), object).await;
+            self.objects.insert(key, object.into());
         }
     }
 

@@ -20,8 +20,8 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack};
-use crate::guest::{self, BUILD};
+use super::{Cluster, bookie_address, rack};
+use crate::guest;
 use crate::history::Caches;
 use crate::world::net::Tcp;
 use crate::world::{self, Host, chance, sleep};
@@ -50,10 +50,6 @@ impl Cluster {
     }
 
     fn executor(self: &Arc<Self>, host: Host) -> Executor {
-        let objects = match self.flawed == Some(host) {
-            true => self.objects.mixing_up(&BUILD.artifact_key, FLAWED_ARTIFACT_KEY),
-            false => self.objects.clone(),
-        };
         // Weak, as the cluster keeps the monitor.
         let cluster = Arc::downgrade(self);
         let monitor = Monitor::default().on_revocation(move |id, why| {
@@ -95,10 +91,10 @@ impl Cluster {
             compiler: Arc::new(guest::engine()),
             journal: self.journal(&keys),
             marks: Default::default(),
-            cache: self.open_cache(host, Store::new(Arc::new(objects), keys.clone())),
+            cache: self.open_cache(host, Store::new(Arc::new(self.objects.clone()), keys.clone())),
             keys,
             network: Arc::new(Tcp),
-            launcher: self.workers(host).launcher(workers),
+            launcher: self.workers(host).launcher(workers, self.flawed == Some(host)),
             platform,
             monitor,
         }

@@ -12,6 +12,7 @@ use driftwood_runtime::Artifact;
 use driftwood_worker::{Command, Connection, Event, InProcess, Launcher, Sample, Template};
 use parking_lot::Mutex;
 
+use crate::guest;
 use crate::history::Refusals;
 use crate::world::moments::{Moment, announce, announce_drop};
 use crate::world::{chance, current, now, tally};
@@ -44,8 +45,8 @@ impl Workers {
     }
 
     /// Launches as `launcher` does, where [`Self::harm`] can reach the workers.
-    pub fn launcher(&self, launcher: InProcess) -> Arc<dyn Launcher> {
-        Arc::new(Harmable(launcher, self.clone()))
+    pub fn launcher(&self, launcher: InProcess, is_flawed: bool) -> Arc<dyn Launcher> {
+        Arc::new(Harmable(Processor { launcher, is_flawed }, self.clone()))
     }
 
     /// Whether one of them has the program's memory.
@@ -91,10 +92,18 @@ impl Workers {
 
 struct Harmable<T, S = Workers>(T, S);
 
+/// A flawed one runs other code than it is given. Its executor never sees that code, and so cannot pass it on.
+struct Processor {
+    launcher: InProcess,
+    is_flawed: bool,
+}
+
 #[async_trait]
-impl Launcher for Harmable<InProcess> {
+impl Launcher for Harmable<Processor> {
     async fn load(&self, artifact: Artifact) -> io::Result<Arc<dyn Template>> {
-        Ok(Arc::new(Harmable(self.0.load(artifact).await?, self.1.clone())))
+        let Processor { launcher, is_flawed } = &self.0;
+        let artifact = if *is_flawed { guest::miscompiled(&artifact) } else { artifact };
+        Ok(Arc::new(Harmable(launcher.load(artifact).await?, self.1.clone())))
     }
 }
 

@@ -27,8 +27,6 @@ pub struct Objects {
     service: Service,
     bucket: Arc<InMemory>,
     truth: Arc<Mutex<GroundTruth>>,
-    /// A key, and another whose object this client gets instead.
-    mix_up: Option<(Path, Path)>,
 }
 
 /// The store's real state, which its clients are not told.
@@ -57,12 +55,7 @@ impl fmt::Debug for GroundTruth {
 /// Direct access for the simulation, with no network delay or faults.
 impl Objects {
     pub fn new(service: Service) -> Self {
-        Self { service, bucket: Arc::default(), truth: Arc::default(), mix_up: None }
-    }
-
-    /// A client that gets the object at `given` when it asks for `asked`.
-    pub fn mixing_up(&self, asked: &str, given: &str) -> Self {
-        Self { mix_up: Some((asked.into(), given.into())), ..self.clone() }
+        Self { service, bucket: Arc::default(), truth: Arc::default() }
     }
 
     pub fn insert(&self, key: &str, object: Bytes) {
@@ -222,9 +215,7 @@ impl ObjectStore for Objects {
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         announce(Moment::FetchesLayer, path);
-        let mix_up = self.mix_up.as_ref().filter(|(asked, _)| asked == path);
-        let path = mix_up.map_or(path, |(_, given)| given).clone();
-        let this = self.clone();
+        let (this, path) = (self.clone(), path.clone());
         let get = move |bucket: &InMemory| {
             let object = at_once(bucket.get_opts(&path, how));
             this.handle_read(path.as_ref());
