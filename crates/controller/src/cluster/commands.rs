@@ -4,7 +4,6 @@
 //! command is carried out twice. A name may be another program's by then, so such a caller also gives
 //! [the id](Command::On).
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,12 +18,11 @@ use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Sp
 
 use super::fleet::Program;
 use super::goals::Goal;
-use super::keys::CensusList;
-use super::{Census, Cluster, Expected, Output, RequestId, millis};
+use super::{Cluster, Output, RequestId, millis};
 use crate::manifest::{check_env, check_env_fits, check_new_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
-use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Rewind, Start};
+use crate::view::{Drain, Fork, Migrate, Refusal, Retry, Rewind, Start};
 use crate::view::{Quota, QuotaChange, Release, Share, StreamView, TokenRequest, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
@@ -429,155 +427,6 @@ impl Cluster {
         check_has_reached(program, from_epoch)?;
         let from_epoch = from_epoch.unwrap_or(program.record.epoch);
         Ok(Goal::Moved { id: program.id(), from_epoch, to })
-    }
-
-    fn role_of(&self, name: &str) -> Result<NodeRole, Refusal> {
-        let node = self.nodes().into_iter().find(|node| node.name == name);
-        node.map(|node| node.role).ok_or_else(|| {
-            NotFound.because(format!("there is no node `{name}`")).help("see `driftwood nodes`")
-        })
-    }
-
-    fn forget(&mut self, name: &str) -> Result<(), Refusal> {
-        self.role_of(name)?;
-        let is_down = self.nodes().iter().all(|it| it.name != name || it.state == NodeState::Down);
-        if !is_down || self.fleet.executors().values().any(|executor| executor.name == name) {
-            return Err(Conflict
-                .because(format!("`{name}` has not left the cluster"))
-                .help("stop it, and wait until `driftwood nodes` shows it as down"));
-        }
-        self.membership.forget_name(name, &mut self.unsaved);
-        self.settings.forget(name, self.now, &mut self.unsaved);
-        self.record_event(name.to_owned(), "was forgotten");
-        Ok(())
-    }
-
-    pub(super) fn release_unused_ports(&mut self) {
-        let nodes = self.settings.has_overdue_ports(self.now).then(|| self.nodes());
-        let down = nodes.into_iter().flatten().filter(|it| it.state == NodeState::Down);
-        let down = Vec::from_iter(down.map(|it| it.name));
-        if self.settings.release_ports(&down, self.now, &mut self.unsaved) {
-            self.send_anchor_settings();
-        }
-    }
-
-    pub(super) fn forget_ephemeral_executors(&mut self) {
-        for name in self.membership.gone_for_good(&self.fleet.wall, self.now) {
-            if self.fleet.executors().values().all(|it| it.name != name) {
-                _ = self.forget(&name);
-            }
-        }
-    }
-
-    fn set_cordon(&mut self, name: String, is_cordoned: bool) -> Result<Goal, Refusal> {
-        if self.role_of(&name)? != NodeRole::Executor {
-            return Err(Invalid.because(format!("`{name}` is not an executor")));
-        }
-        if self.settings.set_cordon(&name, is_cordoned, &mut self.unsaved) {
-            let named = self.fleet.executors_mut().filter(|it| it.name == name);
-            named.for_each(|it| it.is_cordoned = is_cordoned);
-            self.record_event(name, if is_cordoned { "was cordoned" } else { "was uncordoned" });
-        }
-        Ok(Goal::Saved(Key::Settings))
-    }
-
-    fn drain(&mut self, name: &str, within_ms: u64, force: bool) -> Result<(), Refusal> {
-        if self.role_of(name)? == NodeRole::Controller {
-            return Err(Invalid
-                .because(format!("`{name}` is a controller, and holds nothing to drain"))
-                .help("just stop it: running programs do not depend on it"));
-        }
-        self.check_somewhere_to_go(name)?;
-        if !force {
-            self.fleet.check_can_spare(name)?;
-        }
-        let deadline_ms = self.now_ms().saturating_add(within_ms);
-        if self.settings.drain(name, deadline_ms, &mut self.unsaved) {
-            self.drain_changed(name, "is being drained");
-        }
-        Ok(())
-    }
-
-    pub(super) fn put_off_deadline(&mut self, name: &str, within_ms: u64) {
-        let deadline_ms = self.now_ms().saturating_add(within_ms);
-        if self.settings.put_off_deadline(name, deadline_ms, &mut self.unsaved) {
-            self.drain_changed(name, "is being drained by a later deadline");
-        }
-    }
-
-    pub(super) fn check_somewhere_to_go(&self, name: &str) -> Result<(), Refusal> {
-        let (named, mut others): (Vec<_>, Vec<_>) =
-            self.fleet.executors().values().partition(|executor| executor.name == name);
-        others.retain(|other| other.eviction.is_none() && !other.is_retiring());
-        if others.is_empty() && named.iter().any(|executor| !executor.owned().is_empty()) {
-            return Err(Conflict
-                .because(format!("the programs on `{name}` have nowhere to go"))
-                .help("start or undrain another executor"));
-        }
-        Ok(())
-    }
-
-    fn drain_changed(&mut self, name: &str, text: &str) {
-        let is_drained = self.settings.is_drained(name);
-        self.fleet.handle_drain(name, is_drained);
-        if self.anchors.handle_drain(name, is_drained) {
-            self.send_cluster_info();
-            self.send_anchor_settings();
-        }
-        self.policies.rebalancer.restart_wait(self.now);
-        self.record_event(name.to_owned(), text);
-    }
-
-    fn count_keys(&mut self) {
-        let restored = self.settings.restoring().map(|_| Default::default());
-        let unnamed = restored.or_else(|| self.unused_modules.oldest_reserved_key());
-        if self.keys.begin_census(&self.fleet, unnamed) {
-            self.census_list = Some(CensusList::default());
-            self.prepare_census();
-        }
-    }
-
-    /// Takes the list of what a census must find a step further, and begins the census once it is whole.
-    pub(super) fn prepare_census(&mut self) {
-        match self.census_list.take().map(|list| list.extend(&self.audit_facts())) {
-            Some(ControlFlow::Continue(list)) => self.census_list = Some(list),
-            Some(ControlFlow::Break(objects)) => {
-                let writers = self.fleet.executors().values().filter(|it| it.vitals.durable.0 > 0);
-                let logs = writers.map(|it| it.boot).collect();
-                self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));
-            }
-            None => {}
-        }
-    }
-
-    pub(super) fn handle_census(&mut self, mut census: Result<Census, String>) {
-        if let Ok(census) = &mut census {
-            // A census reads only the end of each object.
-            census.unseen.extend(self.audit.all_damage().cloned());
-            census.unseen.sort_unstable();
-            census.unseen.dedup();
-            census
-                .unseen
-                .retain(|object| self.audit_facts().named(&object.subject()).contains(object));
-        }
-        self.keys.handle_census(census, self.now);
-        self.progressed = true;
-    }
-
-    fn retire_keys(&mut self) -> Result<(), Refusal> {
-        if !self.unreadable.is_empty() {
-            return Err(Conflict
-                .because("some records are unreadable, and may name what an old key is needed for")
-                .help("see `driftwood status`"));
-        }
-        // It may have been found since the census. The last good copy may be under any key.
-        if self.audit.all_damage().next().is_some() {
-            return Ok(());
-        }
-        for key in self.keys.retire(&mut self.unsaved) {
-            self.record_event(self.leader.name.clone(), format!("retired key {key}"));
-        }
-        Ok(())
     }
 
     fn ask_owner(

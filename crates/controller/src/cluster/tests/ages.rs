@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng};
 
 use super::archiving::{answer_after, checkpoint, deploy, world};
 use super::world::*;
-use crate::cluster::Write;
 use crate::records::Archive;
+use crate::records::Write;
 
 const WEEK: Retention = Retention { keep_ms: 7 * 86_400_000, size_bytes: 1 << 30 };
 

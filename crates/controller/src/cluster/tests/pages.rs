@@ -10,7 +10,8 @@ use rand::{Rng, SeedableRng};
 use super::ages::{age, aged};
 use super::archiving::{answer, checkpoint, deploy};
 use super::world::*;
-use crate::cluster::{Command, Job, Write};
+use crate::cluster::{Command, Job};
+use crate::records::Write;
 use crate::records::{Archive, Key, ProgramRecord, at_level, encode_compactly};
 use crate::view::ProgramState;
 

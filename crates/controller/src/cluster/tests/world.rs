@@ -19,7 +19,8 @@ use super::following::{Following, derived};
 use super::node::Node;
 use crate::cluster::*;
 use crate::custody::{Custody, Raise};
-use crate::records::{App, ProgramRecord, decode};
+use crate::records::{App, ProgramRecord, Write, decode};
+use crate::view::Refusal;
 use crate::view::{Inspection, Migrate, NodeState, ProgramState, Start};
 
 pub fn ms(count: u64) -> Duration {
