@@ -69,19 +69,19 @@ public final class DialsOnlyMetadata extends Provider {
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String kind) throws CertificateException {
             stock.checkServerTrusted(chain, kind);
-            MetadataRole.check(chain[0]);
+            CertificateRoles.checkMetadata(chain[0]);
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String kind, Socket socket) throws CertificateException {
             stock.checkServerTrusted(chain, kind, socket);
-            MetadataRole.check(chain[0]);
+            CertificateRoles.checkMetadata(chain[0]);
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine) throws CertificateException {
             stock.checkServerTrusted(chain, kind, engine);
-            MetadataRole.check(chain[0]);
+            CertificateRoles.checkMetadata(chain[0]);
         }
 
         @Override

@@ -11,11 +11,13 @@ import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.PeerPorts;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
@@ -50,6 +52,14 @@ public final class MetadataServer extends QuorumPeerMain {
             System.exit(1);
         }
         System.exit(0);
+    }
+
+    @Override
+    public void runFromConfig(QuorumPeerConfig config) throws IOException, AdminServerException {
+        if (config.isSslQuorum()) {
+            System.setProperty("zookeeper.authProvider.x509", RecordWriters.class.getName());
+        }
+        super.runFromConfig(config);
     }
 
     @Override

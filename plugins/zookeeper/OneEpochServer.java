@@ -1,6 +1,11 @@
 package driftwood;
 
 import java.io.IOException;
+import java.util.List;
+import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -25,5 +30,15 @@ final class OneEpochServer extends LeaderZooKeeperServer {
     @Override
     public Leader getLeader() {
         return leader;
+    }
+
+    /** Without TLS nobody has a role. */
+    @Override
+    public void checkACL(ServerCnxn from, List<ACL> list, int permission, List<Id> caller, String path, List<ACL> newList)
+            throws NoAuthException {
+        if (self.isSslQuorum() && !RecordWriters.allows(caller, permission, path)) {
+            throw new NoAuthException();
+        }
+        super.checkACL(from, list, permission, caller, path, newList);
     }
 }

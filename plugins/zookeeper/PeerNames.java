@@ -1,7 +1,7 @@
 // What it calls is visible only in this package.
 package org.apache.zookeeper.common;
 
-import driftwood.MetadataRole;
+import driftwood.CertificateRoles;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
@@ -20,7 +20,7 @@ public final class PeerNames {
         X509Certificate certificate = (X509Certificate) dialled.getSession().getPeerCertificates()[0];
         new ZKHostnameVerifier().verify(host.replaceFirst("\\.$", ""), certificate);
         try {
-            MetadataRole.check(certificate);
+            CertificateRoles.checkMetadata(certificate);
         } catch (CertificateException e) {
             throw new SSLException(e);
         }

@@ -1,12 +1,15 @@
 // What it overrides is visible only in this package.
 package org.apache.zookeeper.server.quorum;
 
+import driftwood.CertificateRoles;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -17,7 +20,8 @@ import org.apache.zookeeper.common.X509Util;
 import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
 
 /**
- * The ports for elections and for followers, which under TLS see only callers that have shown a certificate.
+ * The ports for elections and for followers, which under TLS see only callers that have shown a metadata node's
+ * certificate. A follower says who sent each write that it passes on, and the leader believes it.
  *
  * <p>ZooKeeper makes each handshake on the one thread that accepts, so a caller that took its time would keep
  * every other server out.
@@ -150,8 +154,9 @@ public final class PeerPorts {
             remember(plain);
             Runnable handshake = () -> {
                 try {
-                    caller.getSslSocket().getSession().getPeerCertificates();
-                } catch (IOException | RuntimeException error) {
+                    var chain = caller.getSslSocket().getSession().getPeerCertificates();
+                    CertificateRoles.checkMetadata((X509Certificate) chain[0]);
+                } catch (IOException | CertificateException | RuntimeException error) {
                     refuse(plain, error);
                 }
                 if (forget(plain)) {

@@ -12,6 +12,7 @@ mod joining;
 mod keys;
 mod listening;
 mod neighbours;
+mod records;
 mod renewals;
 mod search;
 mod secrets;
