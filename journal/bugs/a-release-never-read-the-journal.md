@@ -30,8 +30,23 @@ The few entries that are written between the proof and the release were not read
 Our first version refused only when the journal said that an entry was lost, and the test still failed. An entry with no good copy looks like one whose nodes are away, and a reader waits for it. To refuse after any timeout would have kept programs on an executor that has lost the metadata, or whose journal is slow, which are reasons to leave.
 So the entry of the sync is read beside the others. If that one does not come back within 500 ms, nothing can be told, and the program goes as it used to. If it does, the others have 5 s.
 
-**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release`, which was expected to fail, `a_journal_that_is_too_slow_to_show_a_loss_holds_no_release_up`, and `an_owner_is_told_what_nobody_has_read_and_a_loss_there_calls_a_move_or_new_limits_off`.
+**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release`, which was expected to fail, and `an_owner_is_told_what_nobody_has_read_and_a_loss_there_calls_a_move_or_new_limits_off`.
 
 **Cost.** Users wait for one more reading of the journal in each move. A release takes a sync and a reading longer before that, or 500 ms if the journal does not answer.
 
-**What is left.** The old test damaged the ledger's header too, and the new one does not. If every copy of the header, or of the sync's own entry, goes bad in those milliseconds, or if the journal is that slow just then, the program still goes unread (`expected_failure_a_program_outlives_such_damage_while_the_journal_is_slow`).
+That left a hole. If every copy of the header, or of the sync's own entry, went bad in those milliseconds, or if the journal was that slow just then, the program still went unread.
+
+## No release goes unread
+
+An independent review proposed to keep the worker frozen until the heir is live. We did not build that, for the reason in the table: a frozen worker helps only if it can go on, and that takes a new kind of replica. We looked instead at the two reasons for the 500 ms.
+
+| Reason | What became of it |
+|---|---|
+| A slow journal is a reason to leave | No release ends without a sync anyway, so the limit never let a program leave sooner. It only dropped the worker sooner. The sync is now awaited while the program runs on. |
+| An executor without the metadata store is emptied, and can read no log | It needs no lookup for its own. Its writer has made the chain and the open ledgers, and now leaves them where readers look first (`Recent::put_own`). |
+
+So the limit and the outcome `Unknown` are gone. Whatever cannot be read within the 5 s that any proof has calls the release off, and the leader tries again.
+
+**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release` now also has a journal that takes 1 s or 10 s, and a damaged header. The case of 1 s is the former expected failure. `a_slow_journal_only_delays_a_release` and `a_writers_process_reads_its_open_ledger_without_the_catalog` were not run without the change.
+
+**Cost.** A program that is shed keeps its memory until the journal answers. If an entry cannot be read during the halt, users wait for those 5 s, as they did for a damaged one. A ledger whose header is damaged on every node keeps its programs where they are until their next checkpoints.

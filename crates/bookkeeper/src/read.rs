@@ -43,6 +43,12 @@ pub struct Source {
     turns: Semaphore,
 }
 
+impl Source {
+    pub(crate) fn new(ledger: Ledger) -> Self {
+        Self { ledger, turns: Semaphore::new(BATCHES_IN_FLIGHT) }
+    }
+}
+
 /// What recent reads have taught about whom to ask, and how soon to ask another.
 #[derive(Default)]
 pub struct Hedging {
@@ -93,10 +99,7 @@ impl Client {
     /// The payloads of `entries`, up to the first that is not found. The ledger is not fenced, and
     /// if it is open, or was a moment ago, this may return entries that are not confirmed.
     pub async fn read(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        let look_up = || async {
-            let (ledger, _) = self.ledger(id).await?;
-            Ok(Source { ledger, turns: Semaphore::new(BATCHES_IN_FLIGHT) })
-        };
+        let look_up = || async { Ok(Source::new(self.ledger(id).await?.0)) };
         let read = |source| self.read_from(id, source, entries.clone());
         let is_whole = |found: &Vec<_>| entries.start + found.len() as u64 == entries.end;
         self.sources.with(id, look_up, read, |found| self.peeks || is_whole(found)).await

@@ -4,7 +4,7 @@
 //! began with a question to ZooKeeper, the seals would queue behind thousands of them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -17,11 +17,14 @@ const LIFETIME: Duration = Duration::from_secs(3);
 type Answer<V> = Arc<OnceCell<Arc<V>>>;
 
 /// What was looked up lately, or is being looked up.
-pub struct Recent<K, V>(Mutex<BTreeMap<K, (Instant, Answer<V>)>>);
+pub struct Recent<K, V> {
+    answers: Mutex<BTreeMap<K, (Instant, Answer<V>)>>,
+    own: Mutex<BTreeMap<K, Weak<V>>>,
+}
 
 impl<K, V> Default for Recent<K, V> {
     fn default() -> Self {
-        Self(Mutex::default())
+        Self { answers: Mutex::default(), own: Mutex::default() }
     }
 }
 
@@ -67,6 +70,17 @@ impl<K: Copy + Ord, V> Recent<K, V> {
         fresh
     }
 
+    /// What this process has itself written needs no lookup. It is the answer for as long as the result is held.
+    #[must_use]
+    pub fn put_own(&self, key: K, written: V) -> Arc<V> {
+        let (written, mut own) = (Arc::new(written), self.own.lock());
+        own.retain(|_, it| it.strong_count() > 0);
+        own.insert(key, Arc::downgrade(&written));
+        drop(own);
+        self.answers.lock().remove(&key);
+        written
+    }
+
     /// The answer for `key` if there is one already, which nobody else will then get.
     pub fn take(&self, key: K) -> Option<V> {
         let (_, answer) = self.current().remove(&key)?;
@@ -75,15 +89,18 @@ impl<K: Copy + Ord, V> Recent<K, V> {
 
     /// Drops the answer for `key`, which is known to have changed.
     pub fn forget(&self, key: K) {
-        self.0.lock().remove(&key);
+        self.answers.lock().remove(&key);
+        self.own.lock().remove(&key);
     }
 
     fn answer(&self, key: K) -> Answer<V> {
-        self.current().entry(key).or_insert_with(|| (Instant::now(), Answer::default())).1.clone()
+        let own = self.own.lock().get(&key).and_then(Weak::upgrade);
+        let first = || (Instant::now(), Arc::new(OnceCell::new_with(own)));
+        self.current().entry(key).or_insert_with(first).1.clone()
     }
 
     fn current(&self) -> MutexGuard<'_, BTreeMap<K, (Instant, Answer<V>)>> {
-        let mut answers = self.0.lock();
+        let mut answers = self.answers.lock();
         answers.retain(|_, (since, _)| since.elapsed() < LIFETIME);
         answers
     }

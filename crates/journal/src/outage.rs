@@ -1,6 +1,6 @@
 //! Finds out whether this process can reach the metadata store.
 //!
-//! A log is written without that store, but no log is read without it. So an executor that has lost
+//! A log is written without that store, but no other process's log is read without it. So an executor that has lost
 //! it looks well, and can restore nothing. Asking at intervals would cost a quorum write each time, so
 //! the question is asked only once a call has gone unanswered, and then until the store is back.
 

@@ -50,6 +50,20 @@ fn a_seed_plays_out_the_same_every_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writers_process_reads_its_open_ledger_without_the_catalog() {
+    let cluster = Simulated::new(3, 0);
+    let ledgers = Arc::new(BookKeeper::new(cluster.client()));
+    let journal =
+        Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
+    let mut writer = journal.create(LOG).await.unwrap();
+    commit(&mut writer, 0..3).await;
+    sleep(Duration::from_secs(5)).await;
+    let lookups = cluster.lookup_count();
+    assert_holds(&journal, LOG, 0..3).await;
+    assert_eq!(cluster.lookup_count(), lookups);
+}
+
+#[tokio::test(start_paused = true)]
 async fn whenever_a_writer_dies_and_whenever_its_log_is_deleted_no_ledger_is_left() {
     for (seed, life_ms, deleted_at_ms) in (0..400).map(|seed| (seed, seed % 20, seed / 20)) {
         let cluster = Simulated::new(3, seed);

@@ -146,9 +146,8 @@ pub enum Input {
 pub enum LogRead {
     /// All before this position, which covers every chunk from before the reading.
     Sound(Position),
-    Lost,
-    /// This executor cannot read it just now.
-    Unknown,
+    /// Some could not be read. An entry with no good copy looks like one whose nodes are away.
+    Unread,
 }
 
 /// How an incarnation ends.

@@ -153,6 +153,8 @@ pub async fn appends_go_on_while_the_metadata_store_is_down(rig: Rig) {
     rig.faults.lock().metadata_down = true;
     commit(&mut writer, 0..100).await;
     rig.assert_holds(0..100).await;
+    // Its executor reads each program's last entries before it lets that go.
+    super::assert_holds(&rig.faulty, rig.log, 0..100).await;
     rig.faults.lock().metadata_down = false;
     rig.wait_for_ledger(3).await;
     commit(&mut writer, 100..105).await;

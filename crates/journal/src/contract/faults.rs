@@ -39,7 +39,8 @@ pub struct Rig {
     /// The journal as everyone but the writer sees it.
     pub journal: Journal,
     pub faults: Arc<Mutex<Faults>>,
-    faulty: Journal,
+    /// As the writer sees it.
+    pub faulty: Journal,
 }
 
 impl Rig {

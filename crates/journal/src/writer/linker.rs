@@ -1,5 +1,6 @@
 //! The task that creates a writer's ledgers and keeps its chain up to date, retrying for ever.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
@@ -8,7 +9,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-use crate::chain::Segment;
+use crate::chain::{Chain, Segment};
 use crate::{Error, Journal, LedgerId, LedgerWriter, Sealed};
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
@@ -60,8 +61,8 @@ impl Linker {
 
         let requests = watch::Sender::new(Requests { ledgers: 1, ..Requests::default() });
         let (ready, spares) = mpsc::channel(1);
-        let task =
-            Task { journal, log, requests: requests.clone(), ready, linked: 0, created: None };
+        let (linked, created, chain) = Default::default();
+        let task = Task { journal, log, requests: requests.clone(), ready, linked, created, chain };
         let task = AbortOnDropHandle::new(tokio::spawn(task.run()));
         let mut linker = Self { requests, spares, _task: task };
         let first = linker.spare().await.map_err(|Sealed| Error::Sealed(log))?;
@@ -95,6 +96,8 @@ struct Task {
     linked: u64,
     /// The next ledger, between its creation and its linking.
     created: Option<Box<dyn LedgerWriter>>,
+    /// Lets this process read the log without the metadata store.
+    chain: Arc<Chain>,
 }
 
 impl Task {
@@ -154,7 +157,7 @@ impl Task {
             }
             chain.advance(&retired, new).map_err(|Sealed| Error::Sealed(log))
         });
-        advanced.await?;
+        self.chain = self.journal.recent_chains.put_own(log, advanced.await?);
         self.requests.send_modify(|requests| drop(requests.retired.drain(..retired.len())));
         if let Some(writer) = self.created.take() {
             self.ready.send(Spare { index: self.linked, writer }).await.ok();

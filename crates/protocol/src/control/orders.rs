@@ -47,7 +47,7 @@ pub enum Order {
     /// The metadata store now holds this. Answered by `AccessKnown`.
     Permit(Incarnation, Permit),
     /// Stop at a record boundary and report `Released`. Nobody has read its log from this position on, so an owner
-    /// that has the program in memory does, and reports `NotReleased` if the journal has lost any of that.
+    /// that has the program in memory does, and reports `NotReleased` if it cannot.
     Release(Incarnation, Position),
     /// After `Storable`: report `PutAway`, if it sleeps on this checkpoint and has just read that back.
     PutAway(Incarnation, Checkpoint),

@@ -2,11 +2,10 @@
 //!
 //! ```text
 //!   Release ─▶ Running: most are read ─▶ Halted: the rest ─▶ `Released`
-//!                        └─────────── one is lost ─┴───────▶ `NotReleased`, and it runs on
+//!                        └──── one cannot be read ─┴───────▶ `NotReleased`, and it runs on
 //! ```
 //!
 //! A release stalls users for a sync in any case. The halt adds one reading, of what was written during the first.
-//! A journal that does not answer proves no loss, and may be the reason to leave, so that holds no release up.
 
 use std::time::Duration;
 
@@ -41,8 +40,8 @@ impl Incarnation {
 
     pub(super) fn handle_log_read(&mut self, now: Duration, read: LogRead) {
         match (self.release.take().filter(|_| self.could_run_on()), read) {
-            (None, _) | (_, LogRead::Unknown) => self.end(now, End::Released),
-            (Some(_), LogRead::Lost) => {
+            (None, _) => self.end(now, End::Released),
+            (Some(_), LogRead::Unread) => {
                 self.actions.push_back(Action::Answer(Report::NotReleased(self.id)));
             }
             (Some(Release::Running), LogRead::Sound(end)) => {
@@ -82,7 +81,7 @@ mod tests {
 
     #[test]
     fn the_worker_goes_only_once_what_was_written_during_the_first_reading_has_been_read_too() {
-        for last in [LogRead::Lost, LogRead::Sound(Position(12))] {
+        for last in [LogRead::Unread, LogRead::Sound(Position(12))] {
             let mut history = History::default();
             history.open(Epoch(1), Boot(1), Position(0));
             let (spec, permit, holders, witnesses, limits, anchors) = Default::default();
@@ -104,7 +103,7 @@ mod tests {
             let is_refused =
                 actions.iter().any(|it| matches!(it, Action::Answer(Report::NotReleased(_))));
             let is_dropped = actions.iter().any(|it| matches!(it, Action::DropWorker));
-            let is_lost = last == LogRead::Lost;
+            let is_lost = last == LogRead::Unread;
             assert_eq!((is_refused, is_dropped, it.has_ended()), (is_lost, !is_lost, !is_lost));
             assert!(it.halted_for().is_none());
         }
