@@ -22,7 +22,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | The record of its URL's credential | `cluster/access.rs` | The program's record has been deleted. |
 | A span in a record | `cluster/give_ups.rs` | Its owner [says that it wrote nothing](bugs/growing-record-deposes-every-leader.md), or the sealed range has been read and is empty. |
 | A boot's record | `forget_old_boots` | It ended 15 minutes ago or is beyond the newest 2,000, and its log is gone. |
-| A data key | `cluster/keys.rs` | An operator retires it, and a census of both stores finds nothing that needs it. |
+| A data key | `cluster/keys.rs` | An operator retires it, a census of both stores finds nothing that needs it, and [no executor is down](bugs/a-key-was-retired-under-an-absent-executor.md). |
 
 ## Executors
 

@@ -261,14 +261,13 @@ pub struct Poll {
 }
 
 /// Which executor a [`Poll`] is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reader {
-    /// The best for the program.
-    Any,
+/// The default is the best for the program.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reader {
     /// The one that has begun the reading, while that is up.
-    Same(Boot),
-    /// Another, if there is one.
-    Not(Boot),
+    pub begun_on: Option<Boot>,
+    /// The one whose replay has diverged. It is asked again only if there is no other.
+    pub diverged_on: Option<Boot>,
 }
 
 /// The bits of a reading's number that tell its tries apart.
@@ -288,7 +287,7 @@ impl Reading {
     /// `random` becomes its number.
     pub fn new(question: Question, random: u64) -> Self {
         let poll = Poll { reading: random & !TRIES, question, offset: 0 };
-        Self { poll, reader: Reader::Any, answer: Vec::new() }
+        Self { poll, reader: Reader::default(), answer: Vec::new() }
     }
 
     /// Returns the answer, once that is whole. A replay that diverges is tried on one more executor.
@@ -296,10 +295,10 @@ impl Reading {
     /// One that misses an object begins again too, until it misses the same twice. A running program's segments are
     /// merged and its checkpoints dropped while it is read, and each try has the names of what has taken their place.
     pub fn handle_reply(&mut self, from: Boot, reply: Polled) -> Option<Result<Findings, Unread>> {
-        self.reader = Reader::Same(from);
+        self.reader.begun_on = Some(from);
         match reply {
             Polled::Working { .. } => return None,
-            Polled::Unknown | Polled::Refused => self.reader = Reader::Any,
+            Polled::Unknown | Polled::Refused => self.reader.begun_on = None,
             Polled::Piece { piece, bytes_left } => {
                 self.answer.extend(piece.0);
                 self.poll.offset = self.answer.len();
@@ -308,8 +307,8 @@ impl Reading {
                     .then(|| Findings::decode(&self.answer).unwrap_or_else(malformed))?
                 {
                     Err(Unread::Diverged(_)) if self.poll.reading & 1 == 0 => {
-                        (self.reader, self.poll.reading) =
-                            (Reader::Not(from), self.poll.reading | 1);
+                        self.reader = Reader { begun_on: None, diverged_on: Some(from) };
+                        self.poll.reading |= 1;
                     }
                     answer => match missed_by(&answer) {
                         Some(missed) if missed != self.poll.reading & TRIES & !1 => {
@@ -407,7 +406,7 @@ mod tests {
             for serial in 0..5 {
                 let before = reading.poll.reading;
                 assert_eq!(reading.handle_reply(Boot(1), reply(&answer(lost(serial)))), None);
-                assert_eq!((reading.reader, reading.poll.offset), (Reader::Same(Boot(1)), 0));
+                assert_eq!((reading.reader.begun_on, reading.poll.offset), (Some(Boot(1)), 0));
                 assert_ne!(reading.poll.reading, before, "its executor would repeat its answer");
             }
             let last = answer(lost(4));
@@ -421,7 +420,10 @@ mod tests {
         let reply = Polled::Piece { piece: Encoded(Findings::encode(&diverged)), bytes_left: 0 };
         let mut reading = Reading::new(Question::Turn(TurnNumber(1)), 7);
         assert_eq!(reading.handle_reply(Boot(1), reply.clone()), None);
-        assert_eq!((reading.reader, reading.poll.offset), (Reader::Not(Boot(1)), 0));
+        let another = Reader { begun_on: None, diverged_on: Some(Boot(1)) };
+        assert_eq!((reading.reader, reading.poll.offset), (another, 0));
+        assert_eq!(reading.handle_reply(Boot(2), Polled::Unknown), None);
+        assert_eq!(reading.reader, another, "a new beginning must not lead back to the first");
         assert_eq!(reading.handle_reply(Boot(2), reply), Some(diverged));
     }
 }

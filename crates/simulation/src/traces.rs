@@ -46,7 +46,7 @@ pub async fn keep_reading(operator: Operator) {
             let Some((name, _)) = operator.any_program() else { continue };
             let question = Question::Turn(TurnNumber(chance::within(1..30)));
             let poll = Poll { reading: chance::bits(), question, offset: 0 };
-            operator.attempt(Command::ReadPast(name, poll, Reader::Any)).await;
+            operator.attempt(Command::ReadPast(name, poll, Reader::default())).await;
         }
     };
     operator.faults_over.run_until_cancelled(read).await;

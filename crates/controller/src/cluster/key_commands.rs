@@ -4,14 +4,17 @@ use std::ops::ControlFlow;
 
 use super::keys::CensusList;
 use super::{Census, Cluster, Expected, Output};
-use crate::view::Refusal;
 use crate::view::RefusalKind::Conflict;
+use crate::view::{NodeRole, NodeState, NodeView, Refusal};
 
 impl Cluster {
     pub(super) fn count_keys(&mut self) {
         let restored = self.settings.restoring().map(|_| Default::default());
         let unnamed = restored.or_else(|| self.unused_modules.oldest_reserved_key());
-        if self.keys.begin_census(&self.fleet, unnamed) {
+        let is_absent =
+            |it: &NodeView| it.role == NodeRole::Executor && it.state == NodeState::Down;
+        let absent = self.nodes().into_iter().filter(is_absent).map(|it| it.name);
+        if self.keys.begin_census(&self.fleet, absent, unnamed) {
             self.census_list = Some(CensusList::default());
             self.prepare_census();
         }

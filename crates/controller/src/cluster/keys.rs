@@ -172,14 +172,22 @@ impl Keys {
     /// Whether to start a census. None is needed if one is running, or there is no old key to ask about.
     ///
     /// It reads only the modules that are named. Those that are about to be may be under a key as old as `unnamed`.
-    pub fn begin_census(&mut self, fleet: &Fleet, unnamed: Option<KeyId>) -> bool {
+    ///
+    /// The files of an `absent` executor may be under any key. They may be last good copies too, since a census reads
+    /// too little of the store's to prove those.
+    pub fn begin_census(
+        &mut self,
+        fleet: &Fleet,
+        absent: impl Iterator<Item = String>,
+        unnamed: Option<KeyId>,
+    ) -> bool {
         let saved =
             self.saved.as_ref().filter(|ring| ring.keys.len() > 1 && self.counting.is_none());
         let Some(saved) = saved else { return false };
-        let on_disks = fleet.executors().values().filter(|it| it.eviction.is_none());
+        let on_disks = fleet.executors().values();
         let on_disks =
             on_disks.filter_map(|it| Some((it.name.clone(), it.vitals.old_key_on_disk?)));
-        let on_disks: (_, Vec<_>) = on_disks.unzip();
+        let on_disks: (_, Vec<_>) = on_disks.chain(absent.map(|it| (it, KeyId::default()))).unzip();
         let used = progress(fleet).map(|(_, it)| it.writes).chain(on_disks.1).chain(unnamed);
         (self.counting, self.renewing) = (Some(used.fold(saved.current, KeyId::min)), on_disks.0);
         true

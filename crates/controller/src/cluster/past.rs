@@ -148,15 +148,13 @@ impl Cluster {
     ) -> Result<Goal, Refusal> {
         let program = self.named_program(name)?;
         let writer = program.record.history.latest.spans.last().map(|it| it.log);
-        let (wanted, avoid) = match reader {
-            Reader::Any => ([None, writer], None),
-            Reader::Same(begun) => ([Some(begun), writer], None),
-            Reader::Not(avoid) => ([None, None], Some(avoid)),
-        };
-        let place = || self.place(&recovery::reader(program, avoid));
+        let Reader { begun_on, diverged_on } = reader;
+        let wanted = [begun_on, writer.filter(|it| Some(*it) != diverged_on)];
+        let mut wish = recovery::reader(program, None);
+        wish.needs.not.extend(diverged_on);
         let reader = match wanted.into_iter().flatten().find(|it| self.is_responsive(*it)) {
             Some(reader) => reader,
-            None => place().or_else(|why| avoid.ok_or(why)).map_err(|why| {
+            None => self.place(&wish).or_else(|why| diverged_on.ok_or(why)).map_err(|why| {
                 Unavailable.because(format!("no executor can read the past of `{name}`: {why}"))
             })?,
         };

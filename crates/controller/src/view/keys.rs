@@ -10,7 +10,7 @@ pub struct KeysView {
     pub keys: Vec<KeyView>,
     /// How many objects the store has lost or corrupted. While there are any, every key is needed.
     pub damaged_objects: usize,
-    /// The executors that have yet to write their files again under the current key.
+    /// The executors that have yet to write their files again under the current key, or that are down.
     pub renewing: Vec<String>,
 }
 

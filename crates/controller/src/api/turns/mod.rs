@@ -72,9 +72,13 @@ pub async fn read(
 ) -> Result<Response, Refusal> {
     let mut reading = Reading::new(Question::Turn(TurnNumber(number)), rand::random());
     if let Some(text) = &query.reading {
-        let parts = text.split_once('-').and_then(|(at, id)| at.parse().ok().zip(id.parse().ok()));
-        let (executor, id) = parts.ok_or_else(|| Invalid.because("`reading` is not from a 202"))?;
-        (reading.reader, reading.poll.reading) = (Reader::Same(Boot(executor)), id);
+        let parts = Result::<Vec<u64>, _>::from_iter(text.split('-').map(str::parse));
+        let Ok(&[executor, id, ref diverged_on @ ..]) = parts.as_deref() else {
+            return Err(Invalid.because("`reading` is not from a 202"));
+        };
+        let diverged_on = diverged_on.first().copied().map(Boot);
+        reading.reader = Reader { begun_on: Some(Boot(executor)), diverged_on };
+        reading.poll.reading = id;
     }
     let cannot = |why| format!("turn {number} of `{name}` cannot be read: {why}");
     let Fetched { findings, hidden, claim } =
@@ -155,14 +159,16 @@ async fn fetch(
         };
         match polled {
             Polled::Working { percent } if wants_progress => {
-                let reading = format!("{}-{}", executor.0, reading.poll.reading);
+                let diverged_on = reading.reader.diverged_on.map(|it| format!("-{}", it.0));
+                let (id, rest) = (reading.poll.reading, diverged_on.unwrap_or_default());
+                let reading = format!("{}-{id}{rest}", executor.0);
                 return Ok(Err(Replaying { percent, reading }));
             }
             Polled::Piece { bytes_left: bytes @ 1.., .. } => {
                 let new = || api.traces.claim(&app, bytes.saturating_mul(HELD_PER_BYTE), false);
                 if timeout(POLL_AGAIN_AFTER, claim.get_or_insert_with(new).granted()).await.is_err()
                 {
-                    reading.reader = Reader::Same(executor);
+                    reading.reader.begun_on = Some(executor);
                     continue;
                 }
             }

@@ -1,10 +1,10 @@
 use driftwood_protocol::audit::{Condition, Object};
-use driftwood_protocol::control::{Order, Report};
+use driftwood_protocol::control::{Order, Report, Status};
 use driftwood_protocol::past::{Copied, Copying, Segment};
 use driftwood_protocol::rewind::{Before, NotFound};
 use driftwood_protocol::trace::{Poll, Question, Reader, Unread};
 use driftwood_protocol::turn::TurnNumber;
-use driftwood_protocol::{Checkpoint, Layer, ModuleHash, Tag, is_superseded};
+use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, Tag, is_superseded};
 
 use super::world::*;
 use crate::cluster::{Command, Job, Layers};
@@ -213,7 +213,8 @@ fn a_past_is_left_open_for_its_writer_and_has_no_known_end_for_any_other_reader(
     checkpoint(&mut world, 1);
     let owner = world.owner("p");
     let boot = world.node(&owner).hello.boot;
-    for (reader, is_owner) in [(Reader::Any, true), (Reader::Not(boot), false)] {
+    for (diverged_on, is_owner) in [(None, true), (Some(boot), false)] {
+        let reader = Reader { begun_on: None, diverged_on };
         let poll = Poll { reading: 1, question: Question::Turn(TurnNumber(1)), offset: 0 };
         world.ask(Command::ReadPast("p".into(), poll, reader));
         let mut orders = world.nodes.values_mut().flat_map(|it| it.received.drain(..));
@@ -222,6 +223,26 @@ fn a_past_is_left_open_for_its_writer_and_has_no_known_end_for_any_other_reader(
         let past = past.unwrap();
         let is_open = past.points.last().unwrap().lineage.open_span().is_some();
         assert_eq!((is_open, past.is_end_unknown), (is_owner, !is_owner));
+    }
+}
+
+#[test]
+fn a_reading_that_has_diverged_goes_to_another_executor_even_one_that_gave_the_program_up() {
+    let mut world = world("1d");
+    let (other, id) = (world.owner("p"), world.incarnation("p"));
+    let status = Status::GivenUp(world.node(&other).vitals.durable, "no worker".into());
+    let last = world.node(&other).conclude(id, status);
+    last.into_iter().for_each(|report| world.report(&other, report));
+    world.pass(secs(1));
+    let owner = world.owner("p");
+    assert_ne!(owner, other);
+    let diverged_on = Some(world.node(&owner).hello.boot);
+    // The executor that had begun the second try may have gone.
+    for begun_on in [None, Some(Boot(u64::MAX))] {
+        let poll = Poll { reading: 1, question: Question::Turn(TurnNumber(1)), offset: 0 };
+        world.ask(Command::ReadPast("p".into(), poll, Reader { begun_on, diverged_on }));
+        let mut orders = world.node(&other).received.drain(..);
+        assert!(orders.any(|it| matches!(it, Order::ReadPast(..))), "after {begun_on:?}");
     }
 }
 

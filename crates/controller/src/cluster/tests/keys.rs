@@ -102,6 +102,20 @@ fn no_key_is_retired_while_an_executor_may_still_write_with_it() {
 }
 
 #[test]
+fn no_key_is_retired_while_an_executor_is_down_whose_files_may_need_it() {
+    let mut world = World::with_programs(3, 3, 3);
+    world.kill(&["e1"]);
+    world.command(Command::RotateKey).unwrap();
+    world.elect();
+    world.pass(secs(10));
+    assert_eq!(retire(&mut world, Census::default()), [1, 2]);
+    assert_eq!(world.cluster.keys().renewing, ["e1"]);
+
+    world.command(Command::Forget("e1".into())).unwrap();
+    assert_eq!(retire(&mut world, Census::default()), [2]);
+}
+
+#[test]
 fn no_key_is_retired_while_a_layer_that_is_named_cannot_be_seen() {
     let mut world = rotated_twice();
     let program = world.incarnation("p0").program;
