@@ -100,6 +100,6 @@ The simulation's overload first had room for three turns on each executor after 
   Holding the flood to a lower load would halve its throughput whenever any small app is there. The quiet app's workers should get more weight in the kernel's scheduler instead.
 - A wake is charged only its guest's CPU time, and a worker that wakes has a higher priority than one that streams. So a storm of wakes still makes other apps late.
 - A slow journal needs a limit on places that falls by a share and rises slowly. It must not engage at one hiccup of a disk.
-- Requests that join a turn are never refused, so [one program](../known-issues/lasting_overload_stalls_users_for_over_30_s.py) can still be sent more than it can do.
+- Requests that join a turn were never refused, so one program could be sent more than it can do. Its host [now refuses those](a-flooded-program.md).
 - The mean wait hides the tail. Weighting waits by their length may give one threshold that suits both kinds of agent.
 - An overloaded anchor refuses requests, but does not make messages wait. It judges by how late its own timer is, which was not tried under real load.

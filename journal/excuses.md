@@ -26,7 +26,7 @@ Each use of a cause is tallied, so a run shows how much each has let pass.
 | A user is reset | The very process that it was connected to has died. If much output was unread or a frame was half sent, also a drain or the program's end. |
 | A user is closed with 1012, or gets 503 | That anchor was between `drain` and `undrain`, or had been told to end. A fault between it and the leader extends that. For a 503, also an anchor that a fault has kept from registering, or a program that is exiting. |
 | A user is closed with 1011, or gets 410 or 502 | The program was told to end, or a replay of it was revoked. This is provisional: the seed fails if the program later serves a new connection, unless it was retried after a revocation. |
-| An effect fails | The server hung up on that attempt, or that attempt's anchor died, drained or was silent for 30 s on end while the effect was open. If no server saw the effect, any anchor's fate in that time will do. One that may be repeated must have used up its tries, or met a drain, a long absence or an outage of its server. |
+| An effect fails | The server hung up on that attempt, or that attempt's anchor died, drained or was out of an executor's reach for 23 s on end while the effect was open. If no server saw the effect, any anchor's fate in that time will do. One that may be repeated must have used up its tries, or met a drain, a long absence or an outage of its server. |
 | An effect is repeated | Each earlier attempt needs a cause of its own. |
 | A guest hears "not sent" | No attempt has arrived, and none does later. The model now and then restarts just after it has read a request, so that later tries fail unsent. |
 | A replay is revoked | For damaged or missing objects, damage to that program. For a divergence, a faulty processor in the cluster. Nothing explains a hole in the journal. |

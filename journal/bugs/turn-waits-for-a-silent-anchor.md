@@ -1,17 +1,25 @@
-# A turn that is tied to a silent anchor waits about 35 s (open)
+# A turn that was tied to a silent anchor waited about 35 s
 
-**How it shows.** A program's answer has begun to stream through an anchor, which then goes silent. A user at another anchor waits about 35 s for the turn's error.
+**Who found it.** A check of the promises. An independent review showed that it could be fixed.
 
-**The cause.** An anchor is [declared dead](living-anchors-declared-dead.md) only after more than 30 s of silence, and until then its streams wait.
+**How it showed.** A program's answer had begun to stream through an anchor, which then went silent. A user at another anchor waited 34 s for the turn's error. If the anchor still reached the controller, it was never declared dead, and that user waited for ever.
 
-**Why no fix is possible.** Take two anchors that go silent at the same moment. One has lost power, and the other is paused and comes back just short of 30 s later. Until then, every other node sees the same of both.
-The second must lose no connection, the model's stream included (guarantees 5 and 8), so nothing may be broken before 30 s. For the first, the error would have to have reached the user by then. Both cannot hold.
+**Cause.** Two decisions shared one timeout. An anchor is [declared dead](living-anchors-declared-dead.md) only after more than 30 s of silence, since that resets its own users. Until then all its streams waited, also those that only another anchor's user needed.
 
-| Option | Why not |
+**What we had argued.** A dead anchor and one that is paused for 29 s look alike, and the second must lose no connection. So nothing could be broken before 30 s, and guarantee 8 got an exception. That is true of the anchor's own users. For a call it weighs one answer in a pause of 27 to 30 s against every user's wait in every death.
+
+**Fix.** Once an executor has had no link for 24 s, which is 27 s of silence, it breaks the streams that a program has opened there, as the anchor's death would. It does so only for a program with a user or a parent at an anchor that it does reach. Anybody else loses nothing by waiting, so a program whose users are all at the silent anchor still outlasts any pause of 30 s.
+The call is in doubt, and keeps its key. The anchor is told to drop it when it is back. With 25 s, the user of the original script waited 29 s on a busy machine, which left too little.
+
+| Not built | Why not |
 |---|---|
-| Break only the answers, after 20 s, and leave the anchor's users alone | It resets a living anchor's connection, and turns a stall into a failed turn that has been paid for. |
-| Send the effect again through another anchor | The guest has read part of one answer, and would be given the rest of another. |
-| Send each turn's calls through its own user's anchor | The host cannot tell which user a call is for. That user's turn would end with the anchor, but a turn with no user would wait all the same. |
-| Reach the verdict sooner after the 30 s | It would save some of the 5 s, and the stall would still be over 30 s. |
+| Sending each turn's calls through its own user's anchor | The host cannot tell which user a call is for, once two share a turn. The timeout would be needed all the same. |
+| An error for the anchor's own users after 30 s | It would reset a living anchor's connections, which the brief forbids. They wait for the network, and `status` says so. |
 
-So the 30 s give way, and [guarantee 8](../../docs/guarantees.md#8-a-failover-is-a-pause-of-at-most-30-s) says so. `known-issues/turn_through_a_silent_anchor_stalls_over_30_s.py` shows it.
+**Tests.** `what_a_program_has_opened_at_an_overdue_anchor_breaks_and_its_users_there_stay`. The simulation no longer excuses the wait of a turn that is tied to such an anchor, so `effects_leave_an_anchor_that_only_the_controller_reaches` guards the whole.
+
+**Cost.** A pause of 27 to 30 s, or a refused link of over 24 s, breaks such a program's calls and raw connections there. The simulation excuses that for an anchor that an injected fault has kept from an executor for 23 s, where it used to ask for 30 s from everybody.
+
+## What is left
+
+A guest that blocks in a write to a user at the silent anchor keeps its other users waiting, as it would natively.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_net::Network;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorContact, millis};
-use driftwood_protocol::timeouts::{ANSWERS_MOVE_AFTER, AWAY_AFTER};
+use driftwood_protocol::timeouts::{ANSWERS_MOVE_AFTER, AWAY_AFTER, OVERDUE_AFTER};
 use driftwood_worker::{Anchor, Anchors};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -115,6 +115,7 @@ impl Connections {
                 || it.anchor.link.is_none() && it.lifeline.has_ended();
             it.anchor.is_away =
                 it.missed_for >= AWAY_AFTER || has_better && it.flapping.is_hopeless(now);
+            it.anchor.is_overdue = it.missed_for >= OVERDUE_AFTER;
         }
     }
 

@@ -108,6 +108,10 @@ pub const SESSION_SILENCE_MAX: Duration = ms(60_000);
 
 /// A request that has waited this long for a turn is refused. Its user is promised an answer within 5 s.
 pub const ADMISSION_WAIT_MAX: Duration = ms(4_000);
+/// The same for one that a flooded program has no time for. The rest of a stall is for the requests ahead of it.
+pub const FLOODED_WAIT_MAX: Duration = ms(10_000);
+/// And for one that a guest has not accepted, as it is still serving those that came before.
+pub const UNACCEPTED_WAIT_MAX: Duration = ms(20_000);
 /// How long that user is told to wait before it tries again.
 pub const RETRY_AFTER: Duration = ms(1_000);
 /// An executor's share of a program's `max_delay`, and so what anchors leave of it. For this long at most, an answer
@@ -129,6 +133,9 @@ pub const LINK_STEADY_AFTER: Duration = ms(5_000);
 pub const ANSWERS_MOVE_AFTER: Duration = ms(1_500);
 /// An executor that has then had no lasting link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
+/// An executor that has had no link for this long breaks what a program has opened there, if the program has a user
+/// at another anchor. That user cannot wait for the verdict.
+pub const OVERDUE_AFTER: Duration = ms(24_000);
 /// How often an anchor asks again about the programs that are not attached to it.
 pub const INQUIRY_PERIOD: Duration = ms(500);
 /// Before one is moved to an executor that reaches the anchor, that must have asked for this long, with no
@@ -279,6 +286,17 @@ const _: () = {
         &[LINK_PADDED_EVERY, KEEPALIVE, LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],
         STALL_MAX,
         "an effect must have time to go through another anchor",
+    );
+    fits(
+        &[LINK_SILENCE_MAX, OVERDUE_AFTER, ms(3_000)],
+        STALL_MAX,
+        "another anchor's user must have its error in time",
+    );
+    fits(&[AWAY_AFTER, LAG_MAX], OVERDUE_AFTER, "what can go another way must not be broken");
+    fits(
+        &[ADMISSION_WAIT_MAX, UNACCEPTED_WAIT_MAX, LAG_MAX],
+        STALL_MAX,
+        "a request that its guest has no time for must be refused in time",
     );
     fits(&[ANCHOR_SILENCE_MAX], SESSION_SILENCE_MAX, "the verdict must come before the hang-up");
 

@@ -137,6 +137,9 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::Resumable { anchor: Boot(anchor), serial, claim, request } => {
                     Stored::Resumable { anchor, serial, claim: claim.store(), request }
                 }
+                Arrival::TurnAway { anchor: Boot(anchor), serial } => {
+                    Stored::TurnAway { anchor, serial }
+                }
                 Arrival::ParentsCalls(carried) => Stored::ParentsCalls(carried),
                 Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
                 Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
@@ -234,6 +237,9 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 claim: Convert::load(claim)?,
                 request,
             },
+            Stored::TurnAway { anchor, serial } => {
+                Arrival::TurnAway { anchor: Boot(anchor), serial }
+            }
             Stored::ParentsCalls(carried) => Arrival::ParentsCalls(carried),
             Stored::KeyTag { tag } => return Ok(Self::KeyTag(tag)),
             Stored::Route { anchor } => Arrival::Route(anchor.map(Boot)),

@@ -32,6 +32,9 @@ pub enum Input {
     /// it, and that may be repeated, are sent again through the present route. Its other streams
     /// keep waiting.
     AnchorAway(Boot),
+    /// It has been unreachable for nearly as long as a user may stall, and a user at another anchor may be
+    /// waiting for it. All streams that the program has opened there break. Its own users keep waiting.
+    AnchorOverdue(Boot),
     /// This anchor seems dead, or has been silent for some seconds. Answers that can be taken up
     /// again go on through the present route, and so do closed calls to children.
     AnchorInDoubt(Boot),

@@ -116,6 +116,10 @@ impl Attachments {
         self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_away)
     }
 
+    pub fn is_overdue(&self, anchor: Boot) -> bool {
+        self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_overdue)
+    }
+
     /// The link that frames may use. Frames from before it was there are covered by attaching.
     pub fn link(&self, anchor: Boot) -> Option<LinkId> {
         link_to(&self.anchors, anchor)

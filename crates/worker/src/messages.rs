@@ -239,7 +239,8 @@ pub enum Event {
         /// Whether a request is among what waits.
         has_request: bool,
     },
-    /// The program is strict, and will not run on until it is told that its chunks are durable.
+    /// The program wants to be told when its chunks are durable. A strict guest does not run on until then,
+    /// and the host of one that has exited does not count its wait for users.
     AwaitingSync,
     /// The program's side of the attach handshake.
     Attach(Boot, LinkId, Holdings),
@@ -420,6 +421,8 @@ pub struct Anchor {
     pub draining: bool,
     /// Whether it has had no lasting link for so long that effects should not wait for it.
     pub is_away: bool,
+    /// Whether it has had none for so long that other anchors' users must not wait for it.
+    pub is_overdue: bool,
     /// It has had no link for some seconds, or its process seems to have ended.
     pub is_silent: bool,
 }

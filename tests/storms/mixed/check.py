@@ -288,18 +288,6 @@ def judge(r, logs=None):
                 broken("5a", f"{key}: {op} got {record}")
             if key in places and b < p["dumped_at"] and not lies_on(key, record):
                 broken("3b", f"{key}: {record} is not on its history {story(a, b)}")
-            silent = [
-                f
-                for f in during(
-                    a,
-                    b,
-                    lambda f: (
-                        "anchor" in f["node"]
-                        and f["deed"] in ("pause", "cut")
-                        and f["to"] - f["from"] > 20
-                    ),
-                )
-            ]
             if (
                 late(a, b, key)
                 - op.get("ms", 0) / 1000 * (op["kind"] == "tool")
@@ -307,11 +295,7 @@ def judge(r, logs=None):
                 > 30
             ):
                 broken(
-                    "8a, known: an anchor is silent"
-                    if silent
-                    else "8a, known: a message waits for room"
-                    if r["overload"]
-                    else "8a",
+                    "8a, known: a message waits for room" if r["overload"] else "8a",
                     f"{key}: {op['kind']} by {entry['via']} {story(a, b)}",
                 )
             if (

@@ -436,6 +436,10 @@ fn explain(failure: Failure, stream: &Stream) -> (u16, StatusCode, &'static str)
         Failure::AnchorLost => {
             (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, "this anchor is restarting")
         }
+        Failure::Unreachable if stream.is_announced() => {
+            let reason = "the program takes no more requests just now; try again later";
+            (INTERNAL_ERROR, StatusCode::SERVICE_UNAVAILABLE, reason)
+        }
         Failure::Unreachable => {
             (INTERNAL_ERROR, StatusCode::SERVICE_UNAVAILABLE, "the program cannot be reached")
         }

@@ -32,18 +32,20 @@ impl Recorder {
         let Mode::Live(live) = &mut self.mode else { return None };
         let (Burst { waiting, since, is_given_up, .. }, host) = (&mut live.burst, &self.state.host);
         // Until the guest rests, a burst leaves half the streams to the turns of its first users.
-        // Users are admitted in the order of their serials, so none may pass one that waits.
-        let must_wait = !waiting.is_empty()
-            || (since.is_some() && host.net.streams.is_half_full_for_users()
-                || host.net.streams.is_backlog_full())
-                && !*is_given_up
-                && host.exit_code().is_none()
-                && host.is_runnable();
+        let must_wait = (since.is_some() && host.net.streams.is_half_full_for_users()
+            || host.net.streams.is_backlog_full())
+            && !*is_given_up
+            && host.exit_code().is_none()
+            && host.is_runnable();
         loop {
             match self.inbox.pop_front()? {
-                input @ Input::Frame(id, _) if must_wait && host.net.streams.is_new_user(id) => {
+                // Users are admitted in the order of their serials, so none may pass one that waits.
+                input @ Input::Frame(id, _)
+                    if (must_wait || !waiting.is_empty()) && host.net.streams.is_new_user(id) =>
+                {
                     waiting.push(input);
                 }
+                input if live.flood.keeps_back(&input, host) => waiting.push(input),
                 input @ Input::AnchorLost(lost) => {
                     waiting.retain(|it| !matches!(it, Input::Frame(id, _) if id.anchor == lost));
                     return Some(input);
@@ -55,20 +57,24 @@ impl Recorder {
 
     pub(super) fn keep_waiting_users(&mut self) {
         let Mode::Live(live) = &mut self.mode else { return };
-        let (burst, calls) = (&mut live.burst, self.state.calls);
-        if burst.waiting.is_empty() && !self.state.host.net.streams.is_backlog_full() {
-            *burst = Burst::default();
-            return;
-        }
-        let bytes = burst.waiting.iter().map(|input| match input {
+        let (burst, host) = (&mut live.burst, &self.state.host);
+        let waiting = std::mem::take(&mut burst.waiting);
+        let bytes = waiting.iter().map(|input| match input {
             Input::Frame(_, Frame::Data { bytes, .. }) => bytes.len(),
             _ => 0,
         });
+        let are_too_large = bytes.sum::<usize>() > BYTES_MAX;
         // Time alone must make no record while a capture waits for the guest's next call.
-        let (now, has_called) =
-            (live.world.uptime(), std::mem::replace(&mut burst.calls, calls) != calls);
-        let is_late = now >= *burst.since.get_or_insert(now) + WAIT_MAX;
-        burst.is_given_up |= is_late && has_called || bytes.sum::<usize>() > BYTES_MAX;
-        burst.waiting.drain(..).rev().for_each(|input| self.inbox.push_front(input));
+        let has_called = std::mem::replace(&mut burst.calls, self.state.calls) != self.state.calls;
+        let may_record = has_called || host.wait.is_blocked();
+        if waiting.is_empty() && !host.net.streams.is_backlog_full() {
+            (burst.since, burst.is_given_up) = (None, false);
+        } else {
+            let now = live.world.uptime();
+            let is_late = now >= *burst.since.get_or_insert(now) + WAIT_MAX;
+            burst.is_given_up |= is_late && has_called || are_too_large;
+        }
+        self.refuse_flood(&waiting, are_too_large, may_record);
+        waiting.into_iter().rev().for_each(|input| self.inbox.push_front(input));
     }
 }

@@ -43,7 +43,9 @@ impl Recorder {
             fresh_at_ns: uptime_ns,
             fresh_for_call: None,
             unsynced: false,
+            stint: Default::default(),
             burst: Default::default(),
+            flood: Default::default(),
             stillness: None,
             trial: None,
             turns: Watch::new(self.state.host.net.streams.writes_to_users()),
@@ -121,6 +123,7 @@ impl Recorder {
 
     /// Admits queued inputs, as many as one chunk should hold.
     pub fn admit_inputs(&mut self) {
+        self.time_flood();
         self.admit_inbox();
         self.keep_waiting_users();
         self.admit_due_losses();
@@ -183,6 +186,10 @@ impl Recorder {
                 }
                 Input::AnchorAway(anchor) => {
                     self.divert_effects(*anchor);
+                    continue;
+                }
+                Input::AnchorOverdue(anchor) => {
+                    self.give_up_outgoing(*anchor);
                     continue;
                 }
                 Input::AnchorInDoubt(anchor) => {
@@ -316,6 +323,13 @@ impl Recorder {
         }
     }
 
+    /// The streams end as they would if the anchor had died.
+    fn give_up_outgoing(&mut self, anchor: Boot) {
+        while let Some(reset) = self.state.host.net.streams.give_up_outgoing(anchor) {
+            self.admit_own(Record::Network(reset));
+        }
+    }
+
     /// Returns whether the guest should run. If it was blocked, its clock is refreshed first.
     pub fn try_unblock(&mut self) -> bool {
         if !self.state.host.wait.is_blocked() {
@@ -377,6 +391,9 @@ impl Recorder {
 
     pub fn take_unsynced(&mut self) -> bool {
         let Mode::Live(live) = &mut self.mode else { return false };
+        if live.unsynced {
+            live.stint.handle_wait(live.world.uptime());
+        }
         std::mem::take(&mut live.unsynced)
     }
 
@@ -384,7 +401,9 @@ impl Recorder {
     /// would need a new record, and so another sync, without end.
     pub fn synced(&mut self) {
         if let Mode::Live(live) = &mut self.mode {
-            live.fresh_at_ns = nanos(live.world.uptime());
+            let now = live.world.uptime();
+            live.fresh_at_ns = nanos(now);
+            live.stint.handle_synced(now);
         }
     }
 
@@ -416,10 +435,9 @@ impl Recorder {
         live.fresh_for_call = Some(self.state.calls);
         let uptime_ns = nanos(live.world.uptime());
         live.stillness.take_if(|it| it.ends_with_reading(uptime_ns));
-        if live.stillness.is_some()
-            || self.is_paused
-            || !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS
-        {
+        let is_fresh = uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS
+            || live.stint.lasts_at(Duration::from_nanos(uptime_ns));
+        if live.stillness.is_some() || self.is_paused || !even_if_fresh && is_fresh {
             return;
         }
         live.fresh_at_ns = uptime_ns;

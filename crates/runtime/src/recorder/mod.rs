@@ -6,6 +6,7 @@
 //! anything to reach the host; in replay the same records reach it after the same calls.
 
 mod burst;
+mod flood;
 mod live;
 mod lookout;
 mod notes;
@@ -14,6 +15,7 @@ mod partial_files;
 mod question;
 mod replay;
 mod skimming;
+mod stint;
 mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -159,7 +161,9 @@ struct Live {
     fresh_for_call: Option<u64>,
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
+    stint: stint::Stint,
     burst: burst::Burst,
+    flood: flood::Flood,
     /// See [`Recorder::hold_still`].
     stillness: Option<question::Stillness>,
     trial: Option<own_host::Trial>,

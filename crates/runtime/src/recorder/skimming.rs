@@ -31,6 +31,10 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
                 Record::Network(Arrival::Connection { anchor, serial }) => {
                     serials.entry(anchor).or_default().ingress = serial;
                 }
+                Record::Network(Arrival::TurnAway { anchor, serial }) => {
+                    let last = &mut serials.entry(anchor).or_default().ingress;
+                    *last = serial.max(*last);
+                }
                 Record::Network(Arrival::Resumable { anchor, serial, claim, .. }) => {
                     serials.entry(anchor).or_default().ingress = serial;
                     let name = claim.is_new.then(|| fingerprint_of(claim.name));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::{JournalMode, Spec};
 use driftwood_runtime::{Step, World};
 
-use crate::rig::{Disruption, nanos, spec};
+use crate::rig::{Disruption, FakeWorld, Rig, nanos, spec};
 use crate::scripted::*;
 
 const WALL: u64 = 0;
@@ -168,4 +168,41 @@ fn a_strict_guest_that_was_not_blocked_when_input_came_reads_no_earlier_time_eit
     guest.crash(Duration::ZERO);
     guest.world.advance(SECOND);
     assert!(now(&mut guest, MONOTONIC) - start > SECOND - Duration::from_millis(1));
+}
+
+/// A strict guest that reads its clock for ever.
+fn strict_clock_reader() -> Rig {
+    let code = crate::guests::wat(
+        r#"(module (import "wasi_snapshot_preview1" "clock_time_get" (func $time (param i32 i64 i32) (result i32)))
+            (memory (export "memory") 1)
+            (func (export "_start") (loop (drop (call $time (i32.const 1) (i64.const 0) (i32.const 0))) (br 0))))"#,
+    );
+    let world = FakeWorld::ticking(Duration::from_micros(200));
+    Rig::new(&code, Spec { journal: JournalMode::Strict, ..spec() }, world)
+}
+
+/// How many calls it makes after a sync that takes so long, before it needs the next.
+fn calls_after_sync(rig: &mut Rig, took: Duration) -> u64 {
+    let calls = rig.program.calls();
+    rig.world.advance(took);
+    while rig.step() != Ok(Step::AwaitingSync) {
+        rig.connect_user();
+    }
+    rig.program.calls() - calls
+}
+
+#[test]
+fn a_strict_guest_on_a_slow_journal_computes_for_as_long_as_it_waits() {
+    let rig = &mut strict_clock_reader();
+    let calls = [(); 6].map(|()| calls_after_sync(rig, SECOND / 2));
+    // Each takes a reading or two of the world's clock.
+    assert!(calls[3..].iter().all(|it| (1_000..=2_600).contains(it)), "{calls:?}");
+    rig.replay_on(&rig.code).unwrap();
+}
+
+#[test]
+fn a_strict_guests_clock_catches_up_at_once_after_an_outage_of_the_journal() {
+    let rig = &mut strict_clock_reader();
+    let calls = [0, 0, 0, 20].map(|secs| calls_after_sync(rig, secs * SECOND));
+    assert!(calls[3] < 10, "{calls:?}");
 }

@@ -121,6 +121,27 @@ fn of_the_effects_at_an_anchor_that_is_away_only_those_that_nobody_could_miss_ar
 }
 
 #[test]
+fn what_a_program_has_opened_at_an_overdue_anchor_breaks_and_its_users_there_stay() {
+    under_every_disruption(|guest| {
+        let user = guest.connect_user();
+        let [once, streaming, raw] = ["bank:443", "model:80", "cache:6379"].map(|address| {
+            let fd = guest.connect(address).unwrap();
+            _ = guest.write(fd, REQUEST);
+            fd
+        });
+        guest.peer(egress(ANCHOR, 2)).sender.write(b"H");
+        assert_eq!(guest.read(streaming), Ok("H".into()));
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        guest.program.deliver(Input::AnchorOverdue(ANCHOR));
+        assert!(guest.read(once).unwrap().starts_with("HTTP/1.1 424"));
+        assert!([streaming, raw].iter().all(|fd| guest.read(*fd).is_err_and(|it| it != AGAIN)));
+        assert!(guest.peers.keys().all(|it| it.anchor == ANCHOR), "something was sent again");
+        assert_eq!(guest.peer(user).final_frame, None);
+        assert_eq!(guest.program.attach(ANCHOR).streams.len(), 1);
+    });
+}
+
+#[test]
 fn an_effect_is_not_sent_again_through_an_anchor_that_is_shutting_down() {
     under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();

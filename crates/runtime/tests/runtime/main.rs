@@ -8,6 +8,7 @@ mod effects;
 mod encryption;
 mod every_import;
 mod files;
+mod floods;
 mod go_busy;
 mod go_http;
 mod go_std;

@@ -122,8 +122,8 @@ impl History {
             Some(Cause::AnchorDraining)
         } else {
             let time = time.start.max(life.started_at)..time.end.min(alive_until);
-            let was_silent = self.impairments.was_missed_by_all(anchor.host, &time);
-            was_silent.then_some(Cause::AnchorSilent)
+            let was_overdue = self.impairments.was_overdue_at_an_executor(anchor.host, &time);
+            was_overdue.then_some(Cause::AnchorOverdue)
         }
     }
 

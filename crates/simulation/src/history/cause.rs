@@ -13,6 +13,8 @@ pub enum Cause {
     AnchorSilent,
     /// It was out of an executor's reach for so long that repeatable effects left it.
     AnchorOutOfReach,
+    /// It was out of an executor's reach for nearly a whole stall, so the streams that programs had opened there broke.
+    AnchorOverdue,
     /// It had started, and faults had kept it from reaching a controller.
     AnchorUnregistered,
     /// The cluster had no room for another turn.
@@ -39,6 +41,7 @@ impl Cause {
             Self::AnchorDraining => "excused: the anchor was draining",
             Self::AnchorSilent => "excused: the anchor was silent for long",
             Self::AnchorOutOfReach => "excused: the anchor was out of reach for long",
+            Self::AnchorOverdue => "excused: the anchor was out of reach for nearly a stall",
             Self::AnchorUnregistered => "excused: the anchor had reached no controller",
             Self::Overload => "excused: the cluster had no room",
             Self::ServerHungUp => "excused: the server hung up",

@@ -183,16 +183,8 @@ impl History {
         tally("effects failed");
     }
 
-    /// The anchor that an effect which cannot move any more is at, if a server has seen that.
-    pub fn anchor_of(&self, id: EffectId) -> Option<Host> {
-        match self.attempts(id) {
-            [only] if !self.has_resuming_model => Some(only.anchor.host),
-            _ => None,
-        }
-    }
-
     /// The attempts whose answers may have begun, and so cannot move, though the guest has seen nothing.
-    pub fn held_back(&self, id: EffectId) -> impl Iterator<Item = &Attempt> {
+    fn held_back(&self, id: EffectId) -> impl Iterator<Item = &Attempt> {
         self.attempts(id).iter().filter(|attempt| !attempt.is_stream)
     }
 

@@ -27,8 +27,6 @@ const PONG_WITHIN: Duration = Duration::from_secs(1);
 /// So that a sustained fault often begins while some connection is full, which must hold up no
 /// other.
 const FLOODS_UNTIL: Duration = Duration::from_secs(4);
-/// How long an executor may go on opening streams through an anchor that it no longer reaches.
-const LINK_MISSED_WITHIN: Duration = Duration::from_secs(5);
 const INTERNAL_ERROR: u16 = 1011;
 const SERVICE_RESTART: u16 = 1012;
 
@@ -355,27 +353,14 @@ impl Visit<'_> {
                 impairments.last_wait_for_verdict(it, last_fault),
             ]
         };
-        let all_waits = anchors.into_iter().flat_map(waits);
-        let needed: Vec<_> = match self.transcript.effect_tied_to_an_anchor() {
-            // The guest may be blocked in a write to a user at any anchor.
-            _ if self.user.may_block || self.resumes => all_waits.collect(),
-            Some(effect) => match history.anchor_of(effect) {
-                Some(anchor) => waits(anchor).into(),
-                None => all_waits.filter(|wait| began < wait.start + LINK_MISSED_WITHIN).collect(),
-            },
-            None => {
-                let held =
-                    self.transcript.effect().into_iter().flat_map(|it| history.held_back(it));
-                let held = held.flat_map(|it| waits(it.anchor.host).map(|wait| (it.at, wait)));
-                let begun = held.filter(|(at, wait)| *at < wait.start + LINK_MISSED_WITHIN);
-                begun.map(|(_, wait)| wait).collect()
-            }
-        };
+        // The guest may be blocked in a write to a user at any anchor.
+        let may_block = self.user.may_block || self.resumes;
+        let needed = anchors.into_iter().filter(|_| may_block).flat_map(waits);
         let own =
             if self.resumes { self.user.cluster.all(Host::Anchor) } else { vec![self.anchor.host] };
         let own =
             own.into_iter().map(|it| impairments.unreachable_until(it)).max().unwrap_or(began);
-        let others = needed.into_iter().map(|wait| wait.end);
+        let others = needed.map(|wait| wait.end);
         others.chain([began, own, last_fault]).max().unwrap_or(began)
     }
 

@@ -32,14 +32,35 @@ pub struct Grace {
     awaits_users: bool,
     /// What they had yet to confirm when that last changed, and whether any was absent.
     users: (u64, bool),
-    /// `None` while a living anchor is out of reach, since that time is not its peers' fault.
+    /// `None` while a living anchor or the journal is out of reach, since that time is not its peers' fault.
     stalled_since: Option<Duration>,
     limit: Duration,
+    /// What the host has said since `users` changed reaches them only once the journal has synced it.
+    needs_sync: bool,
+    awaits_sync: bool,
 }
 
 impl Grace {
     pub fn new(code: i32) -> Self {
-        Self { awaits_users: code == 0, users: (0, false), stalled_since: None, limit: DRAIN_MAX }
+        Self {
+            awaits_users: code == 0,
+            users: (0, false),
+            stalled_since: None,
+            limit: DRAIN_MAX,
+            needs_sync: false,
+            awaits_sync: false,
+        }
+    }
+
+    /// Whether to ask for word that all chunks so far are durable.
+    pub fn poll_sync(&mut self) -> bool {
+        let asks = !self.awaits_sync && std::mem::take(&mut self.needs_sync);
+        self.awaits_sync |= asks;
+        asks
+    }
+
+    pub fn handle_synced(&mut self) {
+        self.awaits_sync = false;
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -62,9 +83,9 @@ impl Grace {
             _ if backlog.has_unsent_output => window.max(READER_PAUSE_MAX),
             _ => window,
         };
-        let has_changed = std::mem::replace(&mut self.users, users) != users;
-        let since = self.stalled_since.filter(|_| !has_changed).unwrap_or(now);
-        self.stalled_since = (backlog.is_attached || users.1).then_some(since);
+        self.needs_sync |= std::mem::replace(&mut self.users, users) != users;
+        let counts = (backlog.is_attached || users.1) && !self.needs_sync && !self.awaits_sync;
+        self.stalled_since = counts.then(|| self.stalled_since.unwrap_or(now));
         self.deadline().is_some_and(|at| at <= now)
     }
 }
@@ -86,8 +107,30 @@ mod tests {
     }
 
     fn seconds_until_over(code: i32, backlog: impl Fn(u64) -> Backlog) -> Option<u64> {
+        seconds_until_over_with_outage(code, backlog, 0..0)
+    }
+
+    fn seconds_until_over_with_outage(
+        code: i32,
+        backlog: impl Fn(u64) -> Backlog,
+        outage: std::ops::Range<u64>,
+    ) -> Option<u64> {
         let mut grace = Grace::new(code);
-        (0..10_000).find(|second| grace.is_over(backlog(*second), Duration::from_secs(*second)))
+        (0..10_000).find(|second| {
+            let (backlog, now) = (backlog(*second), Duration::from_secs(*second));
+            grace.is_over(backlog, now) || {
+                grace.poll_sync();
+                (!outage.contains(second)).then(|| grace.handle_synced());
+                grace.is_over(backlog, now)
+            }
+        })
+    }
+
+    #[test]
+    fn the_time_for_which_the_journal_keeps_output_from_a_user_does_not_count() {
+        assert_eq!(seconds_until_over_with_outage(0, |_| owing(9, false), 0..500), Some(500 + 120));
+        let returning = |second| owing(9, second < 100);
+        assert_eq!(seconds_until_over_with_outage(0, returning, 50..500), Some(500 + 120));
     }
 
     #[test]

@@ -130,7 +130,10 @@ impl Live {
             }
             Command::Admission(asking) => self.entrance.set_asking(asking, program),
             Command::LetIn => self.let_in(program, &*world),
-            Command::Synced => self.phase = Phase::Runnable,
+            Command::Synced => {
+                self.parting.iter_mut().for_each(|it| it.handle_synced());
+                self.phase = Phase::Runnable;
+            }
             Command::Capture { is_base } => {
                 if is_base {
                     program.rebase();
@@ -195,7 +198,7 @@ impl Live {
         if let Phase::Resting(Step::Exited(_)) = self.phase {
             self.begin_parting(program, Ok(()), outbox);
             let parting = self.parting.as_mut().expect("it has begun");
-            parting.handle_rest(program, &self.attachments, world.uptime());
+            outbox.events.extend(parting.handle_rest(program, &self.attachments, world.uptime()));
         }
         self.deliver(program, world, outbox);
         Ok(())
@@ -551,6 +554,11 @@ impl Live {
             }
             if self.attachments.is_in_doubt(anchor) {
                 program.deliver(Input::AnchorInDoubt(anchor));
+            }
+            if self.attachments.is_overdue(anchor)
+                && program.has_user_at(|other| self.attachments.link(other).is_some())
+            {
+                program.deliver(Input::AnchorOverdue(anchor));
             }
         }
         // Last, or a sleeper would release its effects to the anchor that it knew of, which may be dead.

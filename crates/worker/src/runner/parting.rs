@@ -126,9 +126,20 @@ impl Parting {
         }
     }
 
+    pub fn handle_synced(&mut self) {
+        if let Self::Serving(grace) = self {
+            grace.handle_synced();
+        }
+    }
+
     /// Call it whenever the host of a guest that has exited is at rest.
-    pub fn handle_rest(&mut self, program: &Program, attachments: &Attachments, now: Duration) {
-        let Self::Serving(grace) = self else { return };
+    pub fn handle_rest(
+        &mut self,
+        program: &Program,
+        attachments: &Attachments,
+        now: Duration,
+    ) -> Option<Event> {
+        let Self::Serving(grace) = self else { return None };
         let backlog = Backlog {
             is_drained: program.is_drained(),
             has_closed_requests: program.closed_requests() > 0,
@@ -140,7 +151,9 @@ impl Parting {
         };
         if grace.is_over(backlog, now) {
             *self = Self::HURRIED;
+            return None;
         }
+        grace.poll_sync().then_some(Event::AwaitingSync)
     }
 
     /// Call it once all output has been passed on, and then attach wherever that is due.

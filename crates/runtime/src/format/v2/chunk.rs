@@ -227,4 +227,9 @@ pub(crate) enum Record<'a> {
     AlarmOfCall(u64),
     /// From level 5 on.
     Log(&'a str),
+    /// From level 5 on.
+    TurnAway {
+        anchor: u64,
+        serial: u64,
+    },
 }

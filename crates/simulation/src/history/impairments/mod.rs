@@ -17,6 +17,8 @@ const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
 const GAP_MIN: Duration = Duration::from_millis(2_500);
 /// Effects may leave a living anchor once it has been out of reach for this long without such a gap.
 const ABSENCE_MAX: Duration = Duration::from_secs(15);
+/// What cannot leave it may be broken after this long.
+const OVERDUE_MIN: Duration = Duration::from_secs(23);
 /// An anchor may be declared dead only after a whole stall, and must be within this much more.
 const VERDICT_WITHIN: Duration = Duration::from_secs(10);
 
@@ -144,6 +146,12 @@ impl Impairments {
     pub fn was_missed_by_an_executor(&self, anchor: Host, time: &Range<Duration>) -> bool {
         self.all(is_executor)
             .any(|executor| self.was_absent(anchor, &[executor], ABSENCE_MAX, time))
+    }
+
+    /// The same for long enough to break the rest, so that other anchors' users have their errors in time.
+    pub fn was_overdue_at_an_executor(&self, anchor: Host, time: &Range<Duration>) -> bool {
+        self.all(is_executor)
+            .any(|executor| self.was_absent(anchor, &[executor], OVERDUE_MIN, time))
     }
 
     /// Whether at some point in `time` `anchor` had been silent for long enough to be declared dead.

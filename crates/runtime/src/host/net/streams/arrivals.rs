@@ -103,15 +103,24 @@ impl Streams {
         self.withdraw(key)
     }
 
+    /// Takes any one stream that the program has opened away from `anchor`.
+    pub fn give_up_outgoing(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
+        let (serial, key) = self.placed_at(anchor).find(|it| matches!(it.0, Serial::Egress(_)))?;
+        Some(self.take_from(StreamId { anchor, serial }, key))
+    }
+
     /// Takes a stream away from its anchor, if the route leads to another.
     pub(in crate::host::net) fn withdraw(&mut self, key: Key) -> Option<Arrival<'static>> {
         let Place::At(id) = self.get(key).place else { return None };
-        self.has_route_around(id.anchor).then_some(())?;
+        self.has_route_around(id.anchor).then(|| self.take_from(id, key))
+    }
+
+    fn take_from(&mut self, id: StreamId, key: Key) -> Arrival<'static> {
         // A child that is left with half a call would refuse the next attempt.
         let is_for_child = self.get(key).is_for_child();
         let frame = if is_for_child { Frame::Release } else { Frame::Reset(Failure::Aborted) };
         self.final_frames.push_back((id, frame));
-        Some(Arrival::Reset(key, Failure::AnchorLost))
+        Arrival::Reset(key, Failure::AnchorLost)
     }
 
     /// The stream has no anchor, but may have had one in a past that the program does not know.
@@ -194,6 +203,7 @@ impl Streams {
                 let id = self.count_connection(anchor, serial);
                 self.admit_resumable(id, claim, request);
             }
+            Arrival::TurnAway { anchor, serial } => self.turn_away(anchor, serial)?,
             Arrival::ParentsCalls(carried) => self.inherit_parents_calls(carried)?,
             Arrival::Route(route) => {
                 self.outgoing.route = route;
@@ -262,7 +272,7 @@ impl Streams {
         if self.all.contains_key(&key) { Ok(self.touch(key)) } else { Err(InvalidArrival) }
     }
 
-    fn count_connection(&mut self, anchor: Boot, serial: u64) -> StreamId {
+    pub(super) fn count_connection(&mut self, anchor: Boot, serial: u64) -> StreamId {
         self.serials.entry(anchor).or_default().ingress = serial;
         StreamId { anchor, serial: Serial::Ingress(serial) }
     }

@@ -16,7 +16,9 @@ impl Streams {
             Input::Frame(id, Frame::Reset(Failure::AnchorLost)) => {
                 Vec::from_iter(self.placed.get(id).copied())
             }
-            Input::AnchorLost(anchor) => self.placed_at(*anchor).map(|(_, key)| key).collect(),
+            Input::AnchorLost(anchor) | Input::AnchorOverdue(anchor) => {
+                self.placed_at(*anchor).map(|(_, key)| key).collect()
+            }
             _ => Vec::new(),
         };
         lost.retain(|key| self.next_cancel(*key).is_some());

@@ -25,6 +25,7 @@ mod rewinding;
 mod severing;
 mod tap;
 mod turns;
+mod unaccepted;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -86,6 +87,11 @@ pub(crate) enum Arrival<'a> {
         serial: u64,
         claim: Claim,
         request: &'a [u8],
+    },
+    /// A user's request is refused: one that is new, or that the guest has yet to accept.
+    TurnAway {
+        anchor: Boot,
+        serial: u64,
     },
     /// The parent's calls and the resumable connections that the old code has had, encoded.
     ParentsCalls(&'a [u8]),

@@ -89,7 +89,12 @@ impl Streams {
 
     /// A user who has only finished writing still waits for an answer, and counts.
     pub fn newest_users_anchor(&self) -> Option<Boot> {
-        self.all.values().rev().find_map(|stream| match (stream.place, stream.ending()) {
+        self.users_anchors().next()
+    }
+
+    /// The anchor of each user or parent who is still connected, newest first.
+    pub fn users_anchors(&self) -> impl Iterator<Item = Boot> {
+        self.all.values().rev().filter_map(|stream| match (stream.place, stream.ending()) {
             _ if stream.closed => None,
             (_, Some(Ending::Broken(_))) => None,
             (Place::At(StreamId { anchor, serial: Serial::Ingress(_) }), _) => Some(anchor),

@@ -83,6 +83,10 @@ pub(crate) fn last_of_keys(mut keys: Vec<String>, count: usize) -> Vec<String> {
 }
 
 impl ParentsCalls {
+    pub fn is_on(&self, stream: Key) -> bool {
+        self.open.contains_key(&stream)
+    }
+
     pub fn handle_output(&mut self, stream: Key, bytes: &[u8]) {
         if !self.open.contains_key(&stream) {
             return;
