@@ -97,7 +97,7 @@ enum Writing {
 enum Limit {
     None,
     Attach,
-    /// How much longer its request may wait for a turn.
+    /// How long its request may wait for a turn at this executor, which may change its mind.
     Admission(Duration),
     Close,
     Linger,
@@ -298,7 +298,7 @@ impl Relay {
         })
     }
 
-    /// Ready once the time is up. It starts afresh whenever `limit` changes.
+    /// Ready once the time is up. It starts afresh whenever the kind of `limit` changes.
     fn poll_timer(&mut self, limit: Limit, cx: &mut Context<'_>) -> Poll<()> {
         loop {
             self.timer = match (&mut self.timer, limit) {
@@ -316,7 +316,10 @@ impl Relay {
                 }
                 (_, Limit::None) => Timer::Off,
                 (_, Limit::Attach) => Timer::Fixed(limit, Box::pin(sleep(ATTACH_TIMEOUT))),
-                (_, Limit::Admission(time)) => Timer::Fixed(limit, Box::pin(sleep(time))),
+                (_, Limit::Admission(time)) => {
+                    let since = self.waits_since.unwrap_or_else(Instant::now);
+                    Timer::Fixed(limit, Box::pin(sleep_until(since + time)))
+                }
                 (_, Limit::Silence) => Timer::Fixed(limit, Box::pin(sleep(SILENCE_PERIOD))),
                 (_, Limit::Close) => Timer::Fixed(limit, Box::pin(sleep(CLOSE_TIMEOUT))),
                 (_, Limit::Linger) => {

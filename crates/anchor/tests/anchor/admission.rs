@@ -54,6 +54,20 @@ async fn a_request_waits_no_longer_than_its_executor_says() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_does_not_wait_afresh_when_its_executor_becomes_less_patient() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = busy_executor(&rig).await;
+    let (mut user, began) = (rig.get().await, Instant::now());
+    assert_eq!(executor.next().await, FromAnchor::Waiting(PROGRAM, true));
+    sleep(Duration::from_millis(3_900)).await;
+    executor.send(ToAnchor::AskFirst(Some(Duration::from_millis(1_500))));
+    // As a program does when it falls asleep.
+    executor.attach_again().await;
+    assert!(user.read_head().await.starts_with("HTTP/1.1 503"));
+    assert!(began.elapsed() <= ADMISSION_WAIT_MAX, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_user_who_resumes_passes_a_request_that_waits_and_does_not_bring_it_in() {
     let rig = Rig::on_pipes().await;
     let (mut executor, _user) = (busy_executor(&rig).await, rig.get().await);

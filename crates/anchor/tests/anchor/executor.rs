@@ -101,6 +101,10 @@ impl Executor {
     /// Goes on as the next incarnation.
     pub async fn resume(&mut self, link: Link) {
         (self.link, self.epoch) = (Some(link), self.epoch.next());
+        self.attach_again().await;
+    }
+
+    pub async fn attach_again(&mut self) {
         let seen = |(&serial, s): (_, &Stream)| Seen { serial, progress: s.receiver.progress() };
         let streams = self.streams.iter().map(seen).collect();
         let holdings = Holdings { accepted: self.announced, streams };
