@@ -33,7 +33,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | A former holder's files | `Spare::discarded` | The leader orders it once a present holder has read the store's copy, and has read and synced its own (`cluster/audit/case.rs`), or once the program has been removed. |
 | A module that nothing uses | `Spare::unlisted_modules` | A leader that has custody leaves it out of its whole list. |
 | A module that only long sleepers use | `Spare::stored_module` | Its room is wanted, and every byte of the store's copy has just been read. |
-| A cached copy that is bad | `checkpoint/src/cache.rs` | [A checksum, a short file or "not found"](bugs/unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
+| A cached copy that is bad | `checkpoint/src/cache/mod.rs` | [A checksum, a short file or "not found"](bugs/unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
 | Machine code | `modules.rs` | The leader's list lacks it. It can be compiled again. |
 | Drafts in memory | `Chain::prune`, `Chain::shed` | A shorter way leads to the same capture, or the store has it. The journal has the same changes. |
 | A program's memory, for sleep or new code | `holder/proof.rs` | Every byte has just been read of a saved checkpoint, and of each that may yet be saved. |

@@ -24,3 +24,6 @@ The first version counted five trials however long each took. At 1 MB a second e
 
 **Where every disk is slow,** the next review showed, this refused every `start`, and the caches took no copies, so a failover waited out an outage of the store. A slow cache now keeps copies as ever, and its executor is emptied only
 if some other has a sound disk. The test is `where_every_disk_is_bad_that_is_a_problem_and_programs_still_start`.
+
+**The slowest disks** still stalled users for 35 and 37 s, at 0.2 to 0.5 MB a second. The verdict needed two trials of four reads, and each read queued behind the guests'. A trial now ends with the read that makes it slow, since the rest cannot change that. So two reads do, where it took eight. The test is `the_slowest_disk_is_found_by_two_reads`.
+An independent review proposed counting a trial while it is under way, which would read as much and need a clock beside the disk's thread.

@@ -45,9 +45,14 @@ impl Slowness {
         self.is_slow || self.wanted > 0
     }
 
+    /// Whether a trial that has taken so long is slow. It then need not read the rest, and the next can begin.
+    pub fn is_over_time(&self, took: Duration) -> bool {
+        took > SLOW_TRIAL * self.most_guests.max(1)
+    }
+
     /// One that could not be made says nothing against the disk.
     pub fn handle_trial(&mut self, took: Option<Duration>) {
-        let was_slow = took > Some(SLOW_TRIAL * self.most_guests.max(1));
+        let was_slow = took.is_some_and(|it| self.is_over_time(it));
         let seconds = u32::try_from(took.unwrap_or_default().as_secs()).unwrap_or(u32::MAX);
         let weight = seconds.saturating_add(1).min(TRIAL_WEIGHT_MAX);
         self.contrary = if was_slow == self.is_slow { 0 } else { self.contrary + weight };

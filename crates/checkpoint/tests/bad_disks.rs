@@ -69,6 +69,7 @@ async fn a_cache_whose_disk_hangs_leaves_threads_for_other_work() {
 /// It has one large file, and does each job at once.
 struct Scripted {
     read_ms: Arc<AtomicU64>,
+    reads: Arc<AtomicU64>,
     while_writing: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -86,6 +87,7 @@ impl Disk for Scripted {
     }
 
     fn time_read(&self, _: &str, _: Range<u64>) -> Option<Duration> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
         Some(Duration::from_millis(self.read_ms.load(Ordering::Relaxed)))
     }
 
@@ -108,7 +110,11 @@ impl Disk for Scripted {
 #[tokio::test(start_paused = true)]
 async fn a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_been_quick() {
     let read_ms = Arc::<AtomicU64>::default();
-    let disk = Scripted { read_ms: read_ms.clone(), while_writing: Box::new(|| ()) };
+    let disk = Scripted {
+        read_ms: read_ms.clone(),
+        reads: Arc::default(),
+        while_writing: Box::new(|| ()),
+    };
     let cache = Cache::new(disk, Store::memory(), u64::MAX);
     let watched = cache.clone();
     tokio::spawn(async move { watched.watch_disk().await });
@@ -135,9 +141,31 @@ async fn a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_slowest_disk_is_found_by_two_reads() {
+    let reads = Arc::<AtomicU64>::default();
+    let disk = Scripted {
+        read_ms: Arc::new(4_000.into()),
+        reads: reads.clone(),
+        while_writing: Box::new(|| ()),
+    };
+    let cache = Cache::new(disk, Store::memory(), u64::MAX);
+    let watched = cache.clone();
+    tokio::spawn(async move { watched.watch_disk().await });
+    while !cache.is_unfit() {
+        cache.suspect_slowness(1);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(reads.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_many_guests_read_at_once_is_judged_by_what_it_gives_them_together() {
     for (ms, guests, is_unfit) in [(100, 20, false), (1_000, 133, false), (1_000, 20, true)] {
-        let disk = Scripted { read_ms: Arc::new(ms.into()), while_writing: Box::new(|| ()) };
+        let disk = Scripted {
+            read_ms: Arc::new(ms.into()),
+            reads: Arc::default(),
+            while_writing: Box::new(|| ()),
+        };
         let cache = Cache::new(disk, Store::memory(), u64::MAX);
         let watched = cache.clone();
         tokio::spawn(async move { watched.watch_disk().await });
@@ -160,7 +188,11 @@ async fn a_write_to_the_cache_does_not_hold_up_a_keys_rotation() {
         keys.set(&ring);
         assert_eq!(keys.progress().writes, KeyId(2));
     };
-    let disk = Scripted { read_ms: Arc::default(), while_writing: Box::new(rotate) };
+    let disk = Scripted {
+        read_ms: Arc::default(),
+        reads: Arc::default(),
+        while_writing: Box::new(rotate),
+    };
     let cache = Cache::new(disk, store, u64::MAX);
     cache.insert("a", Bytes::from("x"), Trust::Verified).await;
     assert!(cache.contains("a") && cache.oldest_key() < KeyId(2));

@@ -3,6 +3,8 @@
 //! A new file is not synced until [something relies on it](Cache::sync), so after a power cut it may hold
 //! anything. Reading it tells.
 
+mod watching;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
@@ -21,16 +23,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, oneshot};
 
 use crate::cache_file::{self, CHECKSUM_BYTES};
-use crate::calls::{Call, Calls};
+use crate::calls::Calls;
 use crate::files::Files;
 use crate::inventory::Inventory;
-use crate::slowness::{Slowness, TRIAL_BYTES, TRIAL_PIECE_BYTES};
+use crate::slowness::Slowness;
 use crate::{Ciphertext, Disk, Error, Store};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// No small read from a working disk takes these ten seconds.
-const UNANSWERED_PROBES_MAX: u32 = 10;
 /// Each file takes its executor about a kilobyte of memory.
 const SPARE_FILES_MAX: usize = 100_000;
 
@@ -180,44 +180,6 @@ impl Cache {
     pub async fn measure(&self) -> Space {
         let Some(local) = self.with_room() else { return Space::UNKNOWN };
         local.run(Local::measure).await
-    }
-
-    /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
-    pub fn hangs(&self) -> bool {
-        self.local.as_ref().is_some_and(|local| local.hangs.load(Ordering::Relaxed))
-    }
-
-    /// Whether it hangs, or is too slow to run programs from. A slow one still keeps copies.
-    pub fn is_unfit(&self) -> bool {
-        self.hangs() || self.local.as_ref().is_some_and(|local| local.slowness.lock().is_slow())
-    }
-
-    /// So many `guests` get nowhere, and may be waiting for pages from this disk. Say so every second while that lasts.
-    pub fn suspect_slowness(&self, guests: usize) {
-        let guests = u32::try_from(guests).unwrap_or(u32::MAX);
-        self.local.iter().for_each(|local| local.slowness.lock().handle_suspicion(guests));
-    }
-
-    /// Looks out for a short call that never returns, and makes one whenever there is none. Probes are
-    /// counted, and not timed, so a pause of this process is not held against the disk.
-    pub async fn watch_disk(&self) -> Infallible {
-        let Some(local) = &self.local else { return std::future::pending().await };
-        let (mut watched, mut probes, mut round) = (None, 0, 0);
-        loop {
-            let oldest = local.calls.oldest();
-            probes = if oldest.is_some() && oldest == watched { probes + 1 } else { 1 };
-            watched = oldest;
-            round += 1;
-            local.hangs.store(probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
-            if oldest.is_none() {
-                let (call, shared) = (local.calls.begin(), local.clone());
-                local.disk.run(Box::new(move || {
-                    shared.measure();
-                    shared.try_speed(round, call);
-                }));
-            }
-            tokio::time::sleep(PROBE_EVERY).await;
-        }
     }
 
     /// The oldest data key that a file may need.
@@ -511,24 +473,6 @@ impl Local {
         let space = self.disk.space();
         *self.space.lock() = space;
         space
-    }
-
-    /// Each `round` reads another part, which the device is less likely to have at hand. Each piece is
-    /// a `call` of its own, since a disk that answers those does not hang.
-    fn try_speed(&self, round: u64, mut call: Call) {
-        if self.slowness.lock().wants_trial() {
-            let largest = self.inventory.lock().largest();
-            let took = largest.and_then(|(key, bytes)| {
-                let start = round.checked_rem(bytes / TRIAL_BYTES)? * TRIAL_BYTES;
-                let read = |piece| {
-                    drop(std::mem::replace(&mut call, self.calls.begin()));
-                    let start = start + piece * TRIAL_PIECE_BYTES;
-                    self.disk.time_read(&key, start..start + TRIAL_PIECE_BYTES)
-                };
-                (0..TRIAL_BYTES / TRIAL_PIECE_BYTES).map(read).sum()
-            });
-            self.slowness.lock().handle_trial(took);
-        }
     }
 
     fn holds(&self, key: &str) -> bool {
