@@ -14,4 +14,11 @@ The program is released, on the usual proof, and the destination starts from tha
 **Tests.** `a_move_does_not_wait_for_a_round_that_the_programs_checkpoints_have_left_far_behind`, `an_assignment_does_not_wait_for_a_round_that_began_from_another_checkpoint`.
 
 **Cost.** Such a guest's users stall as in a failover to that destination. The rule waits for format level 3, since an executor of 0.4.0 would finish its round first. No format changed.
-While the store is out there are no checkpoints, and the move still starts over.
+
+## While the store is out
+
+There are no checkpoints then, so the move still started over, and an independent review listed that. Now a round of 20 s is also given up if the owner lacks the store and a standby has current drafts. The destination is told to drop its replica, since its assignment has the same checkpoint and would wait for the round. The release gets the whole proof, journal included, as no replica has replayed that.
+
+Counting a standby's drafts whether or not the store is out was rejected on paper: every ordinary program has current drafts, so each long round would end with its loaded heap thrown away.
+
+The tests are `a_drain_moves_a_program_that_no_round_catches_up_with_while_the_store_is_out`, whose owner now reports the outage as a real one does, and `a_round_in_an_outage_of_the_store_is_awaited_if_it_has_stalled_or_no_standby_has_drafts`.

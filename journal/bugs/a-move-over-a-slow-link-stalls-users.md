@@ -23,8 +23,16 @@ One run each, with the heap and the link above:
 
 **Cost.** Such a move takes as long as its download. Vitals have one more field, which 0.4.0 ignores.
 
+## A sleeper
+
+A sleeper has no worker to load its heap, so its two rounds took milliseconds, and it went to an executor that had only the ends of its layers. A first fix had the second round wait for the parts that it borrows. Users still waited 109 s, for a reason that was not traced, so it was taken out.
+
+The second round now waits until the destination has the whole checkpoint (`Holders::bring`). It looks at the chain when the borrowing has ended, and takes whatever is missing from the store. The first fix did neither, so a lender that failed, or layers that came from the store, left it with nothing: a download ends with the replica that opened it.
+
+An independent review proposed making the destination a standby first. That was not built, since bases are sent only as the load allows, and so the moves that relieve an overloaded executor would be the slowest.
+
+The test is `a_heap_that_has_been_brought_needs_no_source_and_outlasts_the_layers_that_were_opened`. A sleeper's move now takes as long as its download, and its chain is in the destination's memory until it is assigned there.
+
 ## What is left
 
-If the destination is no standby, two kinds of program still go live before their heap is there: a sleeper, which no worker loads, and a guest that never blocks, which starts again from its newest checkpoint.
-We tried having the second round wait for the parts that it borrows, and keeping those for as long as the replica. The runs above had that too. Users of these two kinds still waited 109 s and 45 s, for a reason that was not traced, so it was taken out.
-Making the destination a standby first would probably cure both. `known-issues/move_over_a_slow_link_stalls_users.py` shows the sleeper's case, and is expected to fail.
+If the destination is no standby, a guest that never blocks still goes live before its heap is there, since it starts again from its newest checkpoint. Its user waited 45 s. If it rewrites its heap faster than the link carries it, no move can avoid that.

@@ -17,6 +17,7 @@ use driftwood_protocol::{Boot, ProgramId};
 use super::Cluster;
 use super::fleet::{
     Executor, Fitness, NextStep, PlacementFailure, Program, Purpose, ROUND_TIMEOUT, Replica,
+    Standby,
 };
 use crate::view::Ending;
 
@@ -99,6 +100,24 @@ impl Cluster {
         }
     }
 
+    /// While the store is out no checkpoint can overtake a round, but a standby's drafts do.
+    fn release_if_outrun_by_drafts(&mut self) {
+        let outrun = self.fleet.each(self.fleet.preparing()).filter_map(|program| {
+            let replica = program.replica.as_ref()?;
+            let why = replica.long_move(self.now)?;
+            let is_better_start = self.fleet.owner_of(program)?.vitals.store_down
+                && program.standbys().iter().any(Standby::is_ready)
+                && self.fleet.executor(replica.host)?.is_healthy();
+            is_better_start.then_some((program.id(), replica.host, why))
+        });
+        for (id, host, why) in Vec::from_iter(outrun) {
+            self.fleet.change(id, |it| it.replica.iter_mut().for_each(Replica::stop_rounds));
+            // Its assignment has the same checkpoint, and would wait for the round.
+            self.order(host, Order::Abandon(id));
+            self.order_release(id, why);
+        }
+    }
+
     pub(super) fn handle_replica_stalled(&mut self, host: Boot, id: ProgramId) {
         self.fleet.change(id, |program| {
             let replica = program.replica.iter_mut().filter(|it| it.host == host);
@@ -108,6 +127,7 @@ impl Cluster {
 
     pub(super) fn time_out_moves(&mut self) {
         self.note_downloads();
+        self.release_if_outrun_by_drafts();
         let overdue = self.fleet.each(self.fleet.preparing()).filter_map(|program| {
             let replica = program.replica.as_ref().filter(|it| it.is_overdue(self.now))?;
             let is_awaited =

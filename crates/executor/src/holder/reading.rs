@@ -151,6 +151,21 @@ impl Holders {
         }
     }
 
+    /// Returns once this executor has all of the `stored` checkpoint, which a replica has opened, or cannot get it.
+    /// An open layer is only paged in, and that ends with its replica.
+    pub async fn bring(&self, program: ProgramId, stored: &[Layer]) {
+        let Some(top) = stored.last().filter(|_| self.layers.cache.keeps_copies()) else { return };
+        if let Some(borrowing) = self.look(program, |it| it.borrowing.clone()) {
+            borrowing.cancelled().await;
+        }
+        let path = self.look(program, |it| it.chain.paths(stored)).to(top.moment());
+        for Part { label, place } in path.unwrap_or_default() {
+            let Place::Store(layer) = place else { continue };
+            let Ok(object) = self.layers.fetch_once(program, layer).await else { return };
+            self.adopt(program, vec![Part { label, place: Place::Memory(object) }]);
+        }
+    }
+
     /// Takes in parts that a restore has fetched, so that they go to this disk.
     pub fn adopt(&self, program: ProgramId, parts: Vec<Part>) {
         self.change(program, |entry| parts.into_iter().for_each(|part| entry.held.chain.add(part)));

@@ -1,14 +1,17 @@
 //! A program that is not live, and how far it has been rebuilt.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::Recovery;
 use driftwood_protocol::{Checkpoint, Epoch, Position, Spec};
 use driftwood_runtime::Sleeper;
-use driftwood_worker::{Command, Event, Lost};
+use driftwood_worker::{Command, Depth, Event, Lost};
+use tokio::time::timeout;
 
-use crate::holder::{Opened, Point};
+use crate::holder::{Holders, Opened, Point};
+use crate::progress::{PROBE_EVERY, Progress, Wait, waiting_for};
 use crate::scheduled_worker::ScheduledWorker;
 
 /// What replaying some records costs.
@@ -88,6 +91,22 @@ impl Replica {
 
     pub(super) async fn recv(&mut self) -> Result<Event, Lost> {
         self.worker.as_mut().expect("it has been loaded").recv().await
+    }
+
+    /// Fetches what its first user would otherwise wait for. A sleeper has no worker to load it.
+    pub(super) async fn load_heap(&mut self, holders: &Holders) {
+        if let Some(worker) = &mut self.worker {
+            let prefetch =
+                async { while worker.prefetch(Depth::Heap) && worker.recv().await.is_ok() {} };
+            return waiting_for(Wait::Worker, prefetch).await;
+        }
+        let mut bring = pin!(holders.bring(self.spec.id, &self.restored.checkpoint.layers));
+        let progress = Progress::current();
+        while timeout(PROBE_EVERY, &mut bring).await.is_err() {
+            if progress.is_downloading() {
+                progress.advance();
+            }
+        }
     }
 
     /// How many chunks were before the moment that was restored.

@@ -90,14 +90,17 @@ impl Replica {
 
     /// The owner has stored one. Returns why it is to release the program now, if it has left the round far behind.
     pub fn handle_checkpoint(&mut self, now: Duration) -> Option<Ending> {
-        let Purpose::Move(ending) = self.purpose else { return None };
         self.checkpoints_in_round += 1;
+        let ending = self.long_move(now).filter(|_| self.checkpoints_in_round >= CHECKPOINTS_AHEAD);
+        ending.inspect(|_| self.stop_rounds())
+    }
+
+    /// Why the program is being moved, if this round has been replaying for too long to wait for.
+    pub fn long_move(&self, now: Duration) -> Option<Ending> {
+        let Purpose::Move(ending) = self.purpose else { return None };
         // After a long download there is much to replay, even for a replica that is catching up.
         let allowed = LONG_ROUND.max(self.previous_round.unwrap_or_default() * 2 / 3);
-        let is_outrun = self.checkpoints_in_round >= CHECKPOINTS_AHEAD
-            && self.worked_for(now) >= allowed
-            && !self.has_stalled;
-        (is_outrun && std::mem::take(&mut self.is_in_round)).then_some(ending)
+        (self.is_in_round && self.worked_for(now) >= allowed && !self.has_stalled).then_some(ending)
     }
 
     /// Whether its next `Prepared` takes a move or a race a step further.
@@ -105,7 +108,7 @@ impl Replica {
         self.is_in_round
     }
 
-    /// The owner has gone. The replica stays for whoever is to run the program next.
+    /// The owner has gone, or is about to. The replica stays for whoever is to run the program next.
     pub fn stop_rounds(&mut self) {
         self.is_in_round = false;
     }

@@ -79,13 +79,33 @@ fn a_move_does_not_wait_for_a_round_that_the_programs_checkpoints_have_left_far_
 }
 
 #[test]
-#[should_panic = "a known issue"]
 fn a_drain_moves_a_program_that_no_round_catches_up_with_while_the_store_is_out() {
     let mut world = World::with_programs(2, 2, 1);
     (world.node("e1").defers_orders, world.is_store_down) = (true, true);
+    world.node("e0").vitals.store_down = true;
     world.ask(Command::Drain("e0".into(), Default::default()));
-    world.pass(secs(120));
-    assert_eq!(world.load("e0"), 0, "a known issue");
+    world.pass(secs(15));
+    assert_eq!(world.load("e0"), 1);
+    world.pass(secs(15));
+    assert_eq!(world.load("e0"), 0);
+    assert_eq!(count(&world.node("e1").unread, |it| matches!(it, Order::Abandon(_))), 1);
+}
+
+#[test]
+fn a_round_in_an_outage_of_the_store_is_awaited_if_it_has_stalled_or_no_standby_has_drafts() {
+    for has_stalled in [false, true] {
+        let mut world =
+            if has_stalled { World::with_programs(2, 2, 1) } else { with_no_whole_standby() };
+        let to = world.inspect("p0").standbys.remove(0);
+        (world.node(&to).never_finishes_replicas, world.node("e0").vitals.store_down) =
+            (true, true);
+        world.ask(migrate("p0", &to));
+        if has_stalled {
+            world.report(&to, Report::ReplicaStalled(world.incarnation("p0")));
+        }
+        world.pass(secs(50));
+        assert_eq!(world.owner("p0"), "e0");
+    }
 }
 
 /// `p0` stores a checkpoint every 10 s meanwhile.

@@ -119,6 +119,23 @@ async fn a_restore_counts_as_downloading_only_while_bytes_keep_coming() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_heap_that_has_been_brought_needs_no_source_and_outlasts_the_layers_that_were_opened() {
+    for is_lent in [false, true] {
+        let (cluster, owner, object, [first, heir]) = stored_heap().await;
+        let _replica = heir.holders.expect_replica(PROGRAM, vec![first.address.clone()]);
+        let opened = match is_lent {
+            true => from_holder(&cluster, &heir, &owner).await.unwrap(),
+            false => from_store(&heir, &owner).await.unwrap(),
+        };
+        heir.holders.bring(PROGRAM, &owner.history.latest.checkpoint.layers).await;
+        drop(opened);
+        cluster.stop_store();
+        let layer = timeout(MINUTE, from_store(&heir, &owner)).await.expect("it needs the store");
+        assert!(layer.unwrap().read(LATE).unwrap() == object[LATE]);
+    }
+}
+
 async fn damage_a_late_page(cluster: &Cluster, owner: &Owner) {
     let path = key(owner).into();
     let mut stored = cluster.objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
