@@ -105,8 +105,7 @@ impl Cluster {
                 self.handle_checkpointed(boot, incarnation.program, deferred);
             }
             Report::Adopted(incarnation, shift) if self.fleet.is_current(boot, incarnation) => {
-                self.fleet.change(incarnation.program, |it| it.deferred.adoption = Some(shift));
-                self.advance_history(incarnation.program);
+                self.handle_adopted(incarnation.program, shift);
             }
             Report::DropFallback(incarnation) if self.fleet.is_current(boot, incarnation) => {
                 self.handle_drop_fallback(incarnation.program);
@@ -182,8 +181,14 @@ impl Cluster {
             Report::Tried(request, findings) => self.handle_tried(request, findings),
             Report::PastRead(request, polled) => self.handle_past_read(boot, request, polled),
             Report::TurnUse(used) => self.handle_turn_use(boot, used),
+            Report::UnsavedAnchor(anchor) => self.handle_unsaved_anchor(&anchor),
             Report::Leaving => self.handle_leaving(boot),
         }
+    }
+
+    fn handle_adopted(&mut self, id: ProgramId, shift: driftwood_protocol::ClockShift) {
+        self.fleet.change(id, |it| it.deferred.adoption = Some(shift));
+        self.advance_history(id);
     }
 
     fn handle_checkpointed(&mut self, owner: Boot, id: ProgramId, deferred: Deferred) {
@@ -280,6 +285,7 @@ impl Cluster {
         ClusterInfo {
             idle_ms: self.idle_lifetimes_ms(),
             anchors: self.anchor_contacts(),
+            joining: self.membership.joining_anchors(&self.anchors),
             code_key: self.leader.vault.code_key().clone(),
             keys: self.keys.saved().cloned(),
             is_custody_in_doubt: !self.knows_all_that_is_named(),

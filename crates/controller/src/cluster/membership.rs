@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Hello, Role};
+use driftwood_protocol::control::{Hello, JoiningAnchor, Role};
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, Position, Watermarks};
 
@@ -42,6 +42,11 @@ enum SessionState {
 /// What its build says of formats is no part of who a node is.
 fn is_same_node(known: &BootRecord, hello: &Hello) -> bool {
     known.hello.clone().is_some_and(|known| Hello { formats: hello.formats, ..known } == *hello)
+}
+
+fn live_boot_named(boots: &BTreeMap<Boot, BootRecord>, name: &str) -> Option<Boot> {
+    let live = boots.values().filter(|it| it.ended_at_ms.is_none());
+    live.filter_map(|it| it.hello.as_ref()).find(|it| it.name == name).map(|it| it.boot)
 }
 
 fn link_host(hello: &Hello) -> Option<&str> {
@@ -106,8 +111,7 @@ impl Membership {
 
     /// The boot of this name that has not ended.
     pub fn boot_named(&self, name: &str) -> Option<Boot> {
-        let live = self.boots.values().filter(|it| it.ended_at_ms.is_none());
-        live.filter_map(|it| it.hello.as_ref()).find(|it| it.name == name).map(|it| it.boot)
+        live_boot_named(&self.boots, name)
     }
 
     /// Begins the boot, or notes what it now says of itself.
@@ -291,6 +295,26 @@ impl Membership {
                     .then(|| Admission::New(hello.clone(), namesake))
             }
         }
+    }
+
+    pub fn joining_anchors(&self, anchors: &AnchorStates) -> Vec<JoiningAnchor> {
+        let unsaved =
+            anchors.all().iter().filter(|(boot, it)| !it.is_saved && self.is_live(**boot));
+        let joining = |hello: &Hello| JoiningAnchor {
+            hello: hello.clone(),
+            replaces: live_boot_named(&self.saved_boots, &hello.name),
+        };
+        unsaved.filter_map(|(boot, _)| self.hello(*boot)).map(joining).collect()
+    }
+
+    /// Whether an earlier leader's commit would still apply. An executor's word may be old, and must end no later boot.
+    pub fn may_finish_joining(&self, anchor: &JoiningAnchor, others: &Incumbents) -> bool {
+        let JoiningAnchor { hello, replaces } = anchor;
+        let namesake = self.boot_named(&hello.name);
+        hello.role != Role::Executor
+            && !self.boots.contains_key(&hello.boot)
+            && (namesake.is_none() || namesake == *replaces)
+            && self.may_claim_name(hello, namesake, others)
     }
 
     /// If the boot that has its name is still responsive, the new one has to wait: two processes under one

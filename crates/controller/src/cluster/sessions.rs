@@ -1,7 +1,7 @@
 //! Nodes come and go, as [`Membership`](super::membership::Membership) decides.
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{AnchorOrder, Hello, Order, Role};
+use driftwood_protocol::control::{AnchorOrder, Hello, JoiningAnchor, Order, Role};
 use rand::Rng;
 
 use super::fleet::Executor;
@@ -52,6 +52,18 @@ impl Cluster {
         self.membership.admitted_boot(session)
     }
 
+    /// An earlier leader has admitted it, and it may not reach this one.
+    pub(super) fn handle_unsaved_anchor(&mut self, anchor: &JoiningAnchor) {
+        let (fleet, anchors, settings) = (&self.fleet, &self.anchors, self.settings.record());
+        if self.membership.may_finish_joining(anchor, &Incumbents { fleet, anchors, settings }) {
+            anchor
+                .replaces
+                .into_iter()
+                .for_each(|it| self.declare_anchor_dead(it, Cause::Rebooted));
+            self.register_boot(&anchor.hello);
+        }
+    }
+
     /// A boot keeps only its newest session.
     fn connect(&mut self, boot: Boot, session: SessionId) {
         let Some(presence) = self.presence(boot) else { return };
@@ -74,6 +86,9 @@ impl Cluster {
         }
         self.membership.record(hello, &mut self.unsaved);
         self.add_node(hello);
+        if hello.role != Role::Executor {
+            self.send_cluster_info();
+        }
         self.policies.rebalancer.restart_wait(self.now);
         self.record_event(hello.name.clone(), format!("joined as boot {}", hello.boot));
     }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use driftwood_encryption::Keys;
 use driftwood_protocol::audit::Check;
 use driftwood_protocol::control::{
-    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Occasion, Order, Report, Status, millis,
+    Assignment, ClusterInfo, Incarnation, JoiningAnchor, LIST_ITEMS_MAX, Occasion, Order, Report,
+    Status, millis,
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
@@ -68,6 +69,7 @@ pub struct Supervisor {
     holders: Holders,
     connections: Connections,
     anchors: Anchors,
+    joining: Vec<JoiningAnchor>,
     roster: Roster,
     idlers: Idlers,
     idle_times: IdleTimes,
@@ -111,6 +113,7 @@ impl Supervisor {
             limits: executor.limits,
             connections,
             anchors: Anchors::default(),
+            joining: Vec::new(),
             roster: Roster::default(),
             idlers: Idlers::new(executor.limits.store_only_after),
             idle_times: IdleTimes::default(),
@@ -333,6 +336,11 @@ impl Supervisor {
         self.ports.restorer.layers.cache.store().set_custody(!cluster_info.is_custody_in_doubt);
         self.idle_times.handle_lifetimes(cluster_info.idle_ms);
         self.ports.restorer.modules.trust(cluster_info.code_key);
+        for anchor in std::mem::replace(&mut self.joining, cluster_info.joining) {
+            let is_known = cluster_info.anchors.contains_key(&anchor.hello.boot)
+                || self.joining.contains(&anchor);
+            self.report((!is_known).then(|| Report::UnsavedAnchor(Box::new(anchor))));
+        }
         self.connections.handle_contacts(self.now(), cluster_info.anchors);
         self.announce_anchors();
     }

@@ -206,6 +206,8 @@ pub struct ClusterInfo {
     /// Every anchor that the metadata store holds as alive. A boot is added before any executor
     /// is told of it and never comes back, so one that is missing here is dead.
     pub anchors: BTreeMap<Boot, AnchorContact>,
+    /// The anchors that the leader has admitted, and has yet to save. They are not dialled.
+    pub joining: Vec<JoiningAnchor>,
     /// Signs modules' machine code, which comes from disks and a store that others may write to.
     pub code_key: CodeKey,
     /// Encrypt checkpoints and journal entries. A new cluster has none until its first commit.
@@ -215,6 +217,15 @@ pub struct ClusterInfo {
     pub is_custody_in_doubt: bool,
     /// The apps whose programs are removed once they have been idle, and for how long.
     pub idle_ms: BTreeMap<String, u64>,
+}
+
+/// An anchor that takes users already. If its leader dies, only executors can tell the next one of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoiningAnchor {
+    /// Who it is.
+    pub hello: super::Hello,
+    /// The boot that has its name in the metadata store, and that its joining ends.
+    pub replaces: Option<Boot>,
 }
 
 /// How to use an anchor.

@@ -124,6 +124,8 @@ pub enum Report {
     Inquire(Boot, Vec<Inquiry>),
     /// Likewise. Answered by `LookedUp`.
     LookUp(Boot, u64, Lookup),
+    /// An earlier `ClusterInfo` had this anchor as joining, and the latest does not have it at all.
+    UnsavedAnchor(Box<super::JoiningAnchor>),
     /// The process was told to end: drain it, for this boot only, then say `Dismissed`.
     Leaving,
     /// The answer to `Credentials`. Whatever it sends an anchor from now on comes after them.
