@@ -13,3 +13,10 @@
 **Tests.** `a_patient_writer_outlasts_any_number_of_pauses_and_gives_up_once_it_has_a_choice` and `pauses_of_single_bookies_do_not_add_up_while_the_metadata_is_down`.
 
 **What is left.** A connection that is reset, or falls 32 MiB behind, still costs its node. Four of those in one outage of the metadata stop an executor's programs until it ends.
+
+An independent review proposed taking such a node back by sending it what it has missed, which is at most 32 MiB. We worked that through against the writer, and did not build it, since it would trade a wait for a possible loss:
+
+- A writer [connects before its ledger exists, and never again](zombie-with-a-stopped-clock-outlasted-its-fence.md). That alone keeps a sealed writer whose clock has stood still from outlasting a deleted ledger's fence.
+- A reset connection looks the same as a node that has restarted on an old or empty disk. That node has forgotten the fence, and a part of its prefix. The ledger's metadata names the boot during which each copy is intact, and no other can be noted while the metadata is out.
+
+A safe cure needs the node to grant a new connection only within the same boot, and to give it the age of the first. That is a change to the plug-in and its protocol.
