@@ -27,7 +27,8 @@ One run each, with the heap and the link above:
 
 A sleeper has no worker to load its heap, so its two rounds took milliseconds, and it went to an executor that had only the ends of its layers. A first fix had the second round wait for the parts that it borrows. Users still waited 109 s, for a reason that was not traced, so it was taken out.
 
-The second round now waits until the destination has the whole checkpoint (`Holders::bring`). It looks at the chain when the borrowing has ended, and takes whatever is missing from the store. The first fix did neither, so a lender that failed, or layers that came from the store, left it with nothing: a download ends with the replica that opened it.
+The second round now waits until the destination has the whole checkpoint (`Holders::bring`). It looks at the chain when the borrowing has ended, and takes whatever is missing from the store.
+**That alone failed too:** the move took 88 s, and the user then waited 118 s for the same bytes. We had blamed a lender that timed out. But a replica is no duty, so after 20 s its executor reported the program as a leftover, and the leader had it discarded. That forgot the replica's claim, and the heap was dropped as it arrived. A holder now discards nothing of a program that it has a replica of.
 
 An independent review proposed making the destination a standby first. That was not built, since bases are sent only as the load allows, and so the moves that relieve an overloaded executor would be the slowest.
 

@@ -12,7 +12,7 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Layer, ModuleHash, ProgramId};
 
 use super::held::{Duty, Held};
-use super::{Holders, RelyOn, part};
+use super::{Entry, Holders, RelyOn, part};
 use crate::layers::{LayerError, Layers};
 
 /// Proof that nothing which is to be kept needs these files.
@@ -94,7 +94,10 @@ impl<'a> Spare<'a> {
     /// copies read before it sent `Order::Discard`.
     pub(super) fn discarded(holders: &'a Holders, program: ProgramId) -> Option<Self> {
         let (mut book, cache) = (holders.shared.book.lock(), &holders.layers.cache);
-        if book.entries.get(&program).is_some_and(|it| !matches!(it.held.duty, Duty::None)) {
+        // A replica is no duty, and may take minutes to get what it would lose.
+        let is_used =
+            |it: &Entry| !matches!(it.held.duty, Duty::None) || it.replica.strong_count() > 0;
+        if book.entries.get(&program).is_some_and(|it| is_used(it)) {
             return None;
         }
         book.entries.remove(&program);

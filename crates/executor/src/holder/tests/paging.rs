@@ -128,6 +128,8 @@ async fn a_heap_that_has_been_brought_needs_no_source_and_outlasts_the_layers_th
             true => from_holder(&cluster, &heir, &owner).await.unwrap(),
             false => from_store(&heir, &owner).await.unwrap(),
         };
+        // The leader takes whatever an executor has no duty to for leftovers.
+        heir.holders.discard(PROGRAM);
         heir.holders.bring(PROGRAM, &owner.history.latest.checkpoint.layers).await;
         drop(opened);
         cluster.stop_store();
