@@ -120,7 +120,7 @@ broken: each link is the test of a [known issue](../docs/known-issues.md). Storm
 | 7b | Its method, target, headers and body never change. | One key with two contents. | Held at aa3461f |  |
 | 7c | It happens at least once and at most 8 times, or at most once with `retry = "never"`. The guest sees one result. | It never arrives, or too often, or the guest sees a result that the server did not give. | Held at aa3461f |  |
 | 7d | "Not sent" is said only if no attempt can have arrived. | The server has a request that the guest was told was not sent. | Held at aa3461f: a dropped request, and two whose anchor and executor died |  |
-| 8a | A failover stalls a connection for 30 s at most, even if a rack is lost. | A message is over 30 s late while every quorum is up. | **Broken at aa3461f** by a long computation (43 s). It held in storms and partitions there, but not under overload at caca8b9 | [1](../crates/simulation/tests/seeds.rs) [2](../known-issues/turn_through_a_silent_anchor_stalls_over_30_s.py) [3](../known-issues/fixed/failover_during_a_store_outage_replays_little_of_it.py) [4](../known-issues/drafts_fall_behind_on_a_starved_core_in_a_store_outage.py) [5](../known-issues/fixed/overloaded_executor_is_evicted.py) [6](../crates/runtime/tests/runtime/replay.rs) |
+| 8a | A failover stalls a connection for 30 s at most, even if a rack is lost. | A message is over 30 s late while every quorum is up. | **Broken at aa3461f** by a long computation (43 s). It held in storms and partitions there, but not under overload at caca8b9 | [1](../crates/simulation/tests/seeds.rs) [2](bugs/turn-waits-for-a-silent-anchor.md) [3](../known-issues/fixed/failover_during_a_store_outage_replays_little_of_it.py) [4](../known-issues/drafts_fall_behind_on_a_starved_core_in_a_store_outage.py) [5](../known-issues/fixed/overloaded_executor_is_evicted.py) [6](../crates/runtime/tests/runtime/replay.rs) |
 | 8b | No connection is reset while its anchor lives. | A peer sees a close, or the guest an error, and no anchor died. | Held at aa3461f. It was broken at caca8b9 |  |
 | 8c | Clients' pings are answered meanwhile. | A pong takes over 20 s. | Held at aa3461f | [1](../known-issues/ping_behind_a_large_message_is_not_answered_in_a_stall.py) |
 | 8d | Driftwood waits only while it has no quorum, says so, and loses nothing. | A reset or a green status during the outage, or no recovery after it. | **Broken at aa3461f:** after a power cut, two nodes of three are not enough. It held in storms | [1](../known-issues/power_cut_needs_every_journal_and_metadata_node.py) |
