@@ -32,7 +32,7 @@ The second round now waits until the destination has the whole checkpoint (`Hold
 
 An independent review proposed making the destination a standby first. That was not built, since bases are sent only as the load allows, and so the moves that relieve an overloaded executor would be the slowest.
 
-The test is `a_heap_that_has_been_brought_needs_no_source_and_outlasts_the_layers_that_were_opened`. A sleeper's move now takes as long as its download, and its chain is in the destination's memory until it is assigned there.
+The test is `a_heap_that_has_been_brought_needs_no_source_and_outlasts_the_layers_that_were_opened`. The same user now waits under a second. A sleeper's move now takes as long as its download, and its chain is in the destination's memory until it is assigned there.
 
 ## What is left
 
