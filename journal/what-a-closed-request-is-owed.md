@@ -59,5 +59,5 @@ The record `AccountForRequests` switches on the queue, the failing write and the
 ## What is left
 
 - A request that was given up behind a closed one still has its one try later. Many programs send and forget with a timeout of a millisecond, and the two cannot be told apart.
-- A timeout that expires in the very instant of the write leaves the guest no time to look, so that request counts as closed at once. Go's transport reads before it writes, but so do Node's sockets, which then write and close.
+- A timeout that expires in the very instant of the write leaves the guest no time to look, so that request counts as closed at once. The host cannot count a look from before the write: Go's transport reads before it writes, but so do Node's sockets, which then write and close. Only a library knows that it has timed out, so [Go's now says so](bugs/go-gave-a-request-up-without-looking.md).
 - If a guest closes after an early answer has begun, the anchor has the only copy of the rest of its upload. It goes on for as long as the server reads, but its failure is not in the program's log.

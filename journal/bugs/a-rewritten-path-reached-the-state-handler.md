@@ -10,6 +10,11 @@
 
 **Test.** `a_program_that_rewrites_paths_lets_no_user_replace_its_state`.
 
+## The fix was not in the binary
+
+The SDK's new file was missing from the list of those that are compiled into `driftwood`, so no program that `driftwood build` made had the guard. Go builds without it, and the test's guest is built from the repository. We noticed while adding another file.
+`every_file_that_go_lays_over_its_library_is_in_the_binary` now holds the list to the folder, and failed before.
+
 ## What is left
 
 A program that serves the path with another router must check the header itself, since the SDK cannot get between that router and its handler. One that 0.5.0 built is safe once it is built again.

@@ -55,12 +55,15 @@ pub const GO_SDK: Tree = &[
     file!("go", "std/net/dial.go"),
     file!("go", "std/net/encryption.go"),
     file!("go", "std/net/http/calls.go"),
+    file!("go", "std/net/http/state.go"),
+    file!("go", "std/net/http/timeouts.go"),
     file!("go", "std/net/http/tls.go"),
     file!("go", "std/net/listen.go"),
     file!("go", "std/net/lookup.go"),
     file!("go", "std/net/options.go"),
     file!("go", "std/os/files.go"),
     file!("go", "std/runtime/collector.go"),
+    file!("go", "std/runtime/constants.go"),
     file!("go", "std/runtime/notes.go"),
     file!("go", "std/runtime/slices.go"),
     file!("go", "std/runtime/slices.s"),
@@ -300,3 +303,26 @@ pub const JS_SDK: Tree = &[
     file!("js", "wit/deps/sockets.wit"),
     file!("js", "wit/world.wit"),
 ];
+
+#[cfg(test)]
+mod tests {
+    use std::path::{Path, PathBuf};
+
+    use super::*;
+
+    fn files_under(path: PathBuf) -> Vec<PathBuf> {
+        match path.read_dir() {
+            Ok(entries) => entries.flat_map(|it| files_under(it.unwrap().path())).collect(),
+            Err(_) => vec![path],
+        }
+    }
+
+    /// Go compiles without a missing one, and the lab builds its own guests from the repository.
+    #[test]
+    fn every_file_that_go_lays_over_its_library_is_in_the_binary() {
+        let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../sdk/go");
+        for file in files_under(sdk.join("std")) {
+            assert!(GO_SDK.iter().any(|(name, _)| sdk.join(name) == file), "{file:?} is missing");
+        }
+    }
+}

@@ -4,3 +4,4 @@ mod libraries;
 mod network;
 mod postgres;
 mod signals;
+mod state;

@@ -2,10 +2,13 @@
 package main
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"strings"
 	"time"
@@ -43,6 +46,13 @@ func main() {
 	}
 	impatient := http.Client{Timeout: 500 * time.Millisecond}
 	if _, err := impatient.Post("http://127.0.0.1:"+ports[4]+"/late", "", nil); !os.IsTimeout(err) {
+		panic(err)
+	}
+	// This one is given up in the instant of its write, before anything has polled.
+	ctx, cancel := context.WithCancel(context.Background())
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { cancel() }})
+	request := must(http.NewRequestWithContext(ctx, "POST", "http://127.0.0.1:"+ports[4]+"/instant", nil))
+	if _, err := http.DefaultClient.Do(request); !errors.Is(err, context.Canceled) {
 		panic(err)
 	}
 	call(ports[3], "/")
