@@ -48,7 +48,7 @@ An app and a program keep 256 each, in about 11 KB. Whoever can set secrets coul
 ## What is left
 
 - A secret that was changed under 0.5.0 has no fingerprint. Nor has the parent's own secret of a fork that 0.5.0 made, once that parent is removed.
-- A child's own secret is not masked in its parent's trace once that child has been removed.
+- Nor has that of a child that 0.5.0 removed. [Later ones leave theirs to their parents](bugs/trace-forgot-the-secrets-of-former-children.md).
 - If a model repeats a secret in pieces of JSON, and its stream breaks in the middle, the pieces that came are shown. Masking the end of every field of every broken stream would hide what people read traces for.
 - What a program passes on in pieces over several turns is not joined.
 - A server that sets out to hide a secret can. So can a program, which may also print it to `logs`.

@@ -4,7 +4,7 @@
 //! it has none of its own for. A program that must do without another's secret has a blank one in its
 //! place, so that it never falls back on the cluster's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Access, Binding, BoundSecret, Secret};
@@ -107,11 +107,35 @@ impl Accesses {
         fork: ProgramId,
         now_ms: u64,
     ) -> Vec<ProgramId> {
-        let Access { secrets, mut former, .. } =
+        let Access { secrets, mut former, former_apps, .. } =
             self.wanted.get(&parent).cloned().unwrap_or_default();
         former.add(secrets.values().flat_map(|it| fingerprints(&it.value.0)), now_ms);
         let secrets = secrets.into_keys().map(|name| (name, blank())).collect();
-        self.apply([(fork, Access { secrets, former, ..Access::default() })].into())
+        self.apply([(fork, Access { secrets, former, former_apps, ..Access::default() })].into())
+    }
+
+    /// `id` may have heard from these `others`, which are of these other `apps`, and are not to be its descendants.
+    pub fn remember(
+        &mut self,
+        id: ProgramId,
+        others: &[ProgramId],
+        apps: BTreeSet<String>,
+        now_ms: u64,
+    ) -> Vec<ProgramId> {
+        let mut own = self.wanted.get(&id).cloned().unwrap_or_default();
+        let of = |it: &Access| {
+            let present = it.secrets.values().flat_map(|it| fingerprints(&it.value.0));
+            BTreeSet::from_iter(present.chain(it.former.kept.iter().map(|it| it.0)))
+        };
+        let known = of(&own);
+        for other in others.iter().filter_map(|it| self.wanted.get(it)) {
+            own.former.add(&of(other) - &known, now_ms);
+            own.former.forgotten_until_ms =
+                own.former.forgotten_until_ms.max(other.former.forgotten_until_ms);
+            own.former_apps.extend(other.former_apps.iter().cloned());
+        }
+        own.former_apps.extend(apps);
+        self.apply([(id, own)].into())
     }
 
     /// The program's children are another's now. Anchors forget them when they see the new version.

@@ -162,6 +162,7 @@ impl Cluster {
         {
             self.change_record(former, |it| it.remembered.push((name.clone(), child)));
         }
+        self.leave_secrets_to_parent(child);
         let of = ChildOf { parent, name: name.clone() };
         self.change_record(child, |it| it.child_of = Some(of.clone()));
         self.families.handle_parent(child, of);

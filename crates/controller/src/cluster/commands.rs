@@ -416,6 +416,7 @@ impl Cluster {
     pub(super) fn delete_program(&mut self, id: ProgramId) {
         let Some(program) = self.fleet.program(id) else { return };
         self.door.reservations.handle_removal(&program.spec.name, &mut self.unsaved);
+        self.leave_secrets_to_parent(id);
         self.drop_past(id);
         self.fleet.change(id, |it| (it.removed, it.record.history) = (true, History::default()));
         self.review_standbys(id);

@@ -134,6 +134,7 @@ impl Cluster {
         self.tell_holders(layers_of.unwrap_or(parent));
         let changed = self.accesses.handle_fork(parent, child, self.now_ms());
         self.save_accesses(changed);
+        self.remember_secrets(child, &self.families.subtree(parent)[1..]);
         self.fork_children(parent, child, replaces_parent);
     }
 

@@ -41,13 +41,13 @@ impl Cluster {
             .chain([id])
             .filter_map(|it| self.accesses.wanted().get(&it));
         let mut own = Vec::from_iter(own);
-        let former =
-            self.secrets.former_of(&program.spec.app).chain(own.iter().map(|it| &it.former));
-        let forgotten_until_ms = former.filter_map(|it| it.forgotten_until_ms).max();
         // A child may pass on what a server has said to it.
         let descendants = self.families.subtree(program.record.belongs_to().unwrap_or(id));
         own.extend(descendants[1..].iter().filter_map(|it| self.accesses.wanted().get(it)));
-        let apps = self.apps_of_descendants(&program.spec);
+        let mut apps = self.apps_of_descendants(&program.spec);
+        let others = self.fleet.each(&descendants).map(|it| &it.spec.app);
+        let others = others.chain(own.iter().flat_map(|it| &it.former_apps));
+        apps.extend(others.map(|it| it.to_lowercase()));
         let shared = self.secrets.record().values.values();
         let is_theirs = |app: &String| apps.contains(&app.to_lowercase());
         let shared = shared.filter(|it| it.binding.apps.iter().any(is_theirs));
@@ -57,9 +57,25 @@ impl Cluster {
         let former = former.map(|it| it.1).chain(own.iter().map(|it| &it.former));
         Ok(Hidden {
             values: values.map(|it| it.value.0.clone()).collect(),
-            former: former.flat_map(|it| &it.kept).map(|it| it.0).collect(),
-            forgotten_until_ms,
+            former: former.clone().flat_map(|it| &it.kept).map(|it| it.0).collect(),
+            forgotten_until_ms: former.filter_map(|it| it.forgotten_until_ms).max(),
         })
+    }
+
+    /// Has `id` go on masking the secrets of `others`, which are about to leave its family, or were its original's.
+    pub(super) fn remember_secrets(&mut self, id: ProgramId, others: &[ProgramId]) {
+        let Some(program) = self.fleet.program(id).filter(|it| !it.removed) else { return };
+        let apps = others.iter().filter_map(|it| Some(self.fleet.program(*it)?.spec.app.clone()));
+        let apps = apps.filter(|it| *it != program.spec.app).collect();
+        let changed = self.accesses.remember(id, others, apps, self.now_ms());
+        self.save_accesses(changed);
+    }
+
+    /// `child` is about to be removed, or to be another's.
+    pub(super) fn leave_secrets_to_parent(&mut self, child: ProgramId) {
+        if let Some(parent) = self.families.parent(child) {
+            self.remember_secrets(parent, &self.families.subtree(child));
+        }
     }
 
     /// Its own, and all in which rules let it or its children start children. Those may have been removed since, and
@@ -89,7 +105,12 @@ impl Cluster {
         let (old, now_ms) = (self.secrets.record().values.get(name).cloned(), self.now_ms());
         let has_changed = change(&mut self.secrets, &self.apps)?;
         if let Some(old) = old.filter(|_| has_changed) {
-            self.secrets.retire(name, &old, &self.apps, now_ms);
+            // An app is removed only after its programs, but their parents may outlive it.
+            let is_traced = |app: &String| {
+                self.apps.revisions(app).is_ok()
+                    || self.accesses.wanted().values().any(|it| it.former_apps.contains(app))
+            };
+            self.secrets.retire(name, &old, is_traced, now_ms);
         }
         Ok(self.save_secrets(has_changed))
     }

@@ -70,8 +70,14 @@ impl ClusterSecrets {
         self.replace(secrets)
     }
 
-    /// The secret of this `name` was `old` until now.
-    pub fn retire(&mut self, name: &str, old: &BoundSecret, apps: &Apps, now_ms: u64) {
+    /// The secret of this `name` was `old` until now. Nothing is kept for an app whose secrets can be in no trace.
+    pub fn retire(
+        &mut self,
+        name: &str,
+        old: &BoundSecret,
+        is_traced: impl Fn(&String) -> bool,
+        now_ms: u64,
+    ) {
         let Secrets { values, former, .. } = &mut self.0;
         let (same, prints) =
             (values.get(name).filter(|it| it.value == old.value), fingerprints(&old.value.0));
@@ -79,8 +85,7 @@ impl ClusterSecrets {
         for app in old.binding.apps.iter().filter(has_lost_it) {
             former.entry(app.clone()).or_default().add(prints.clone(), now_ms);
         }
-        // An app is removed only after its programs.
-        former.retain(|app, it| !it.is_empty() && (app.is_empty() || apps.revisions(app).is_ok()));
+        former.retain(|app, it| !it.is_empty() && (app.is_empty() || is_traced(app)));
         let size = |(app, it): (&String, &FormerSecrets)| {
             app.len() + FINGERPRINT_BYTES * (1 + it.kept.len())
         };
@@ -98,10 +103,6 @@ impl ClusterSecrets {
                 }
             }
         }
-    }
-
-    pub fn former_of(&self, app: &str) -> impl Iterator<Item = &FormerSecrets> {
-        self.0.former.get(app).into_iter().chain(self.0.former.get(""))
     }
 
     /// Whether a token for these apps, or for all if there are none, may set a secret without saying whose

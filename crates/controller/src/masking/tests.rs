@@ -53,6 +53,13 @@ fn a_secret_is_masked_though_other_choices_or_other_events_come_between_its_piec
 }
 
 #[test]
+#[should_panic = "a known issue"]
+fn expected_failure_a_secret_is_masked_though_events_of_its_own_kind_come_between_its_pieces() {
+    let events = ["sk-QW", "other", "ERTYUIOP"].map(|it| format!("data: {it}\n\n")).concat();
+    assert!(!mask_of(&["sk-QWERTYUIOP"]).text(&events, WHOLE).contains("ERTY"), "a known issue");
+}
+
+#[test]
 fn a_compressed_file_in_base64_is_masked_as_a_whole_and_no_other_file_is() {
     let file = |start: &[u8]| BASE64_STANDARD.encode([start, &[0xfb; 90]].concat());
     let (gzip, image, mask) = (file(b"\x1f\x8b\x08"), file(b"\x89PNG"), mask_of(&["sk-12345"]));

@@ -65,9 +65,12 @@ pub struct Access {
     /// How often they have changed.
     #[serde(default)]
     pub secrets_version: u64,
-    /// Those that it has had, and those of the program that it is a fork of. No anchor is told. From level 5 on.
+    /// Those that it has had, and those of the program that it is a fork of and of former descendants. No anchor is told. From level 5 on.
     #[serde(default, skip_serializing_if = "FormerSecrets::is_empty")]
     pub former: FormerSecrets,
+    /// The other apps of descendants that it no longer has, whose secrets may be in its past too. Likewise.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_apps: BTreeSet<String>,
 }
 
 impl Access {

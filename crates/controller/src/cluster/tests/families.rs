@@ -321,6 +321,32 @@ fn a_parents_trace_masks_the_secrets_of_its_descendants_and_not_the_reverse() {
 }
 
 #[test]
+fn a_parents_trace_masks_the_secrets_of_descendants_that_are_no_longer_its_own() {
+    for is_adopted in [false, true] {
+        let mut family = Family::new();
+        family.ask("p", "PUT b/k");
+        family.ask("p.k", "PUT a/g");
+        family.set_secret("p.k", "the-childs");
+        family.set_secret("p.k.g", "an-old-one");
+        family.set_secret("p.k.g", "grandchilds");
+        family.fork("p", "fork");
+        if is_adopted {
+            family.world.end("p", Outcome::Failed("it trapped".into()));
+            family.fork("p", "q");
+        } else {
+            family.remove("p.k");
+        }
+        family.world.pass(secs(1));
+        family.world.elect();
+        for name in ["p", "fork"] {
+            let mask = family.world.cluster.hidden_from(family.id(name)).unwrap().mask();
+            let shown = mask.text("the-childs an-old-one grandchilds", <_>::default());
+            assert_eq!(shown, "[masked] [masked] [masked]", "{name}, adopted: {is_adopted}");
+        }
+    }
+}
+
+#[test]
 fn a_parents_trace_masks_the_secrets_of_its_childrens_app_also_once_that_is_removed() {
     let mut family = Family::new();
     for value in ["an-old-one", "the-new-one"] {
@@ -338,6 +364,35 @@ fn a_parents_trace_masks_the_secrets_of_its_childrens_app_also_once_that_is_remo
     assert_eq!(shown(&family), "[masked] [masked]");
     family.world.command(Command::RemoveApp("B".into())).unwrap();
     assert_eq!(shown(&family), "[masked] [masked]");
+}
+
+#[test]
+fn a_parents_trace_masks_the_secrets_of_a_childs_app_whatever_becomes_of_its_rules_and_that_app() {
+    let mut family = Family::new();
+    let shown = |family: &Family| {
+        let hidden = family.world.cluster.hidden_from(family.id("p")).unwrap();
+        hidden.mask().text("the-childs", <_>::default())
+    };
+    let binding =
+        Binding { apps: ["B".to_owned()].into(), hosts: ["tool".parse().unwrap()].into() };
+    let set = Command::SetSecret("OTHER".into(), Secret("the-childs".into()), binding);
+    family.world.command(set).unwrap();
+    family.ask("p", "PUT b/k");
+
+    let manifest = "name = 'a'\nmodule = 'm'".parse().unwrap();
+    family
+        .world
+        .command(Command::Deploy(App { manifest, module: ModuleHash("m".into()) }))
+        .unwrap();
+    family.world.command(Command::Upgrade("p".into(), Default::default())).unwrap();
+    assert!(family.world.cluster.past("p").unwrap().spec.egress.is_empty());
+    assert_eq!(shown(&family), "[masked]");
+    family.remove("p.k");
+    assert_eq!(shown(&family), "[masked]");
+    family.world.command(Command::RemoveApp("B".into())).unwrap();
+    family.world.command(Command::RemoveSecret("OTHER".into())).unwrap();
+    family.world.elect();
+    assert_eq!(shown(&family), "[masked]");
 }
 
 #[test]
