@@ -24,3 +24,16 @@ An anchor can tell a key that Driftwood has made by its form. Two ways to tell t
 | Number the calls that carry the key, within one request | Calls that race get each other's numbers the second time, and a gateway's own retry gets a new one. |
 
 Only the program knows whether two calls are one, and natively they would share the key too. `expected_failure_two_calls_that_forward_their_callers_key_do_not_share_it` shows it.
+
+## A third attempt
+
+The callee's host outlives every fault, so it could remember which contents have gone out under a key, and how often that key has arrived. A second content would get a key of its own only where it cannot be a repeat: the key has arrived once, and the first call has succeeded or is still awaited. We worked that through, and did not build it.
+
+It mends the plain case, and then has no right answer when the caller's request comes again and a call has a new time in it. That call may be the first again or the second again, since both requests may be under way at once.
+
+| It then gets | What follows |
+|---|---|
+| The caller's key | If the first call was a search and the second the payment, the payment is made twice. Today it is made once. |
+| A refusal | An agent that forwards its headers to a model, whose server ignores keys, fails where it works today. |
+
+A key that is derived from the method and the path needs no memory. But the review's two payments may well go to one path, and a gateway that puts a new id in its path would pay twice.

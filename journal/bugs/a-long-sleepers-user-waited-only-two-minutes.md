@@ -16,3 +16,6 @@ Any other waits as one does whose connection has been announced. A withdrawn log
 ## What is left
 
 A resuming user's first request still gets a true 503 after two minutes. So does, after 30 s, a user with a ticket or a JWT whose program's name no controller can look up. `expected_failure_a_user_who_can_resume_waits_as_long` shows the first.
+
+We looked at both again, and changed neither. The anchor could answer `withdrawn`, after which a client begins again. But clients give up after two minutes of that as well, and cannot tell an outage from an overload, which they should not wait out.
+A lookup's 30 s also bound every other reason for which a program cannot be started, and nothing reads the user's socket meanwhile. Without the limit, a user who had long gone would have its program created and its request carried out.

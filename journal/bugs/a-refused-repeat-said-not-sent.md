@@ -10,4 +10,12 @@
 
 **Tests.** The two in `runtime/tests/runtime/repeats.rs` whose names end in `is_in_doubt_if_an_earlier_try_was_sent`.
 
-**Cost.** An SDK used to go on trying after the budget's 503, and now stops at the 424. A repeat whose head is itself cut by the budget cannot be recognised.
+**Cost.** An SDK used to go on trying after the budget's 503, and now stops at the 424.
+
+## A head that the budget cut
+
+A repeat whose head came in two writes, of which the first was over the budget, could not be recognised, and got `not-sent`.
+
+**Fix.** The host takes a request's head whatever the budget, and refuses only once that is whole. To call every such refusal unknown would have been simpler, and would have stopped SDKs that may safely go on. The test of the budget has this case now, and failed without the fix.
+
+**Cost.** A program may exceed its budget by one head for each of its connections, which is 64 MiB at the very most.

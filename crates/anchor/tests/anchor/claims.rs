@@ -56,6 +56,18 @@ async fn no_sdk_is_invited_to_repeat_what_a_program_may_have_had_at_a_drain_or_a
     }
 }
 
+/// Vercel's AI SDK repeats a 408, a 409, a 429 and all from 500 up, whatever their headers say.
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn expected_failure_an_sdk_that_goes_by_the_status_alone_does_not_repeat_it_either() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, mut user) = (rig.executor().await, rig.user(POST).await);
+    executor.accept().await;
+    drain(&rig);
+    let status: u16 = user.read_head().await[9..12].parse().unwrap();
+    assert!(!matches!(status, 408 | 409 | 429 | 500..), "a known issue");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_request_that_its_host_has_turned_away_gets_a_503_but_only_on_its_first_socket() {
     let rig = Rig::on_pipes().await;

@@ -229,6 +229,20 @@ fn a_guest_that_looks_for_its_answer_without_blocking_gives_its_request_up_and_t
     });
 }
 
+/// The guest has looked only before its write, as a reader that is parked has. Its timeout then closes the connection.
+#[test]
+#[should_panic = "a known issue"]
+fn expected_failure_a_request_that_is_given_up_before_any_look_is_not_sent_again() {
+    play(|guest| {
+        let fd = guest.connect(MODEL).unwrap();
+        assert_eq!(guest.read(fd), Err(AGAIN));
+        guest.write(fd, "POST /pay HTTP/1.1\r\n\r\n").unwrap();
+        guest.close(fd);
+        fail_over(guest);
+        assert!(under_way(guest).is_empty(), "a known issue");
+    });
+}
+
 /// Has the first request that is under way taken, and returns its key.
 fn deliver(guest: &mut ScriptedGuest) -> Option<String> {
     let id = first_at(guest, ANCHOR)?;

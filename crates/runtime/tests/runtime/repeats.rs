@@ -292,4 +292,12 @@ fn a_repeat_that_is_over_the_programs_budget_is_in_doubt_if_an_earlier_try_was_s
     assert_refused(guest, "model:80", &named(1, 1));
     let another = ask(guest, "model:80", &named(2, 1));
     assert!(guest.read(another).unwrap().contains("not-sent"));
+
+    // The budget ends within the head.
+    for (call, outcome) in [(1, "unknown"), (2, "not-sent")] {
+        let request = named(call, 2);
+        let fd = ask(guest, "model:80", &request[..20]);
+        guest.write(fd, &request[20..]).unwrap();
+        assert!(guest.read(fd).unwrap().contains(outcome), "call {call}");
+    }
 }

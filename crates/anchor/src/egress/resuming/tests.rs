@@ -163,6 +163,16 @@ fn a_client_gets_every_event_or_an_error_wherever_a_proxy_ends_an_answer_and_the
 }
 
 #[test]
+#[should_panic = "a known issue"]
+fn expected_failure_an_event_that_is_cut_twice_at_the_same_line_is_not_taken_for_whole() {
+    let (mut seen, half) = (Seen::default(), "id: 1\ndata: pay\n");
+    let first = format!("id: 0\ndata: hello\n\n{half}");
+    assert_eq!(seen.feed(&mut begin(LastEventId), first.as_bytes(), true), Err(Break::Cut));
+    _ = seen.feed(&mut seen.resume(LastEventId).unwrap(), half.as_bytes(), true);
+    assert_eq!(dispatched(&seen.text()), [b"hello"], "a known issue");
+}
+
+#[test]
 fn a_sign_of_life_neither_shows_the_head_nor_moves_the_cursor() {
     let idle = ": ping\n\ndata: {\"type\":\"keepalive\",\"sequence_number\":9}\n\n";
     assert_eq!(Seen::after(OpenaiResponses, idle).content, b"");

@@ -55,6 +55,13 @@ impl Splitter {
         self.buffer.iter().chain(bytes).take(driftwood_http::HEAD_BYTES_MAX).copied().collect()
     }
 
+    /// Whether that would still be only part of a head.
+    pub fn lacks_head_with(&self, bytes: &[u8]) -> bool {
+        self.body.is_none()
+            && self.buffer.len() + bytes.len() < driftwood_http::HEAD_BYTES_MAX
+            && matches!(driftwood_http::Request::parse(&self.start_with(bytes)), Ok(None))
+    }
+
     /// Whether the request being written waits for `100 Continue`. True only once.
     pub fn take_expectation(&mut self) -> bool {
         std::mem::take(&mut self.flags.expects_continue)

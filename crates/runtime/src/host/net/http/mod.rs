@@ -137,7 +137,9 @@ impl Connection {
             _ if self.closing => return Err(Error::BrokenPipe),
             _ => {}
         }
-        if bytes.len() > room {
+        // Only its head tells whether a request repeats one that may have arrived, so that much is taken in any case.
+        let lacks_head = || streams.accounts_for_requests() && self.splitter.lacks_head_with(bytes);
+        if bytes.len() > room && !lacks_head() {
             let reason = "this program has too many bytes of requests under way";
             let outcome = self.outcome_of_refused(&self.splitter.start_with(bytes), streams, keys);
             self.refuse(&Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason), outcome);

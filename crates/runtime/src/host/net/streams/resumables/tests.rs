@@ -174,17 +174,19 @@ fn pings_are_answered_only_for_an_absent_user_between_its_frames_and_move_no_off
     }
 }
 
+fn is_carried_out(streams: &mut Streams, serial: u64, name: u64, attempt: u32) -> bool {
+    let (name, anchor) = (u128::from(name).to_le_bytes(), Boot(1));
+    let claim = Claim { name, attempt, is_new: true, window_ms: 1_000, ..Claim::default() };
+    streams.apply(Arrival::Resumable { anchor, serial, claim, request: b"GET" }).unwrap();
+    let id = StreamId { anchor, serial: driftwood_protocol::Serial::Ingress(serial) };
+    streams.follow_claim(id, claim).into_iter().for_each(|it| streams.apply(it).unwrap());
+    streams.accept().inspect(|key| streams.forget(*key, Frame::Release)).is_some()
+}
+
 #[test]
 fn a_first_attempt_begins_nothing_once_a_later_one_was_refused_or_thousands_have_followed() {
     let mut streams = Streams::default();
-    let claim = |streams: &mut Streams, serial: u64, name: u64, attempt| {
-        let (name, anchor) = (u128::from(name).to_le_bytes(), Boot(1));
-        let claim = Claim { name, attempt, is_new: true, window_ms: 1_000, ..Claim::default() };
-        streams.apply(Arrival::Resumable { anchor, serial, claim, request: b"GET" }).unwrap();
-        let id = StreamId { anchor, serial: driftwood_protocol::Serial::Ingress(serial) };
-        streams.follow_claim(id, claim).into_iter().for_each(|it| streams.apply(it).unwrap());
-        streams.accept().inspect(|key| streams.forget(*key, Frame::Release)).is_some()
-    };
+    let claim = is_carried_out;
     streams.resumables.remember_past(&Carried::default(), 0);
     assert!(!claim(&mut streams, 1, 1, 2) && !claim(&mut streams, 2, 1, 1));
 
@@ -192,4 +194,15 @@ fn a_first_attempt_begins_nothing_once_a_later_one_was_refused_or_thousands_have
     assert!((3..2 * KEPT_MAX as u64).all(|user| claim(&mut streams, user, user, 2)));
     [0, 119_000_000_000].into_iter().for_each(|now| streams.expire_resumables(now));
     assert!(!claim(&mut streams, 2 * KEPT_MAX as u64, 3, 1));
+}
+
+/// An anchor whose clock has stood still with it takes the attempt for a fresh one.
+#[test]
+#[should_panic = "a known issue"]
+fn expected_failure_a_first_attempt_begins_nothing_an_hour_after_the_second_was_carried_out() {
+    let mut streams = Streams::default();
+    let last = 2 * KEPT_MAX as u64;
+    (1..last).for_each(|user| assert!(is_carried_out(&mut streams, user, user, 2)));
+    [0, 3_600_000_000_000].into_iter().for_each(|now| streams.expire_resumables(now));
+    assert!(!is_carried_out(&mut streams, last, 1, 1), "a known issue");
 }
