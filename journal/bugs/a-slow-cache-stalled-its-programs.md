@@ -27,3 +27,4 @@ if some other has a sound disk. The test is `where_every_disk_is_bad_that_is_a_p
 
 **The slowest disks** still stalled users for 35 and 37 s, at 0.2 to 0.5 MB a second. The verdict needed two trials of four reads, and each read queued behind the guests'. A trial now ends with the read that makes it slow, since the rest cannot change that. So two reads do, where it took eight. The test is `the_slowest_disk_is_found_by_two_reads`.
 An independent review proposed counting a trial while it is under way, which would read as much and need a clock beside the disk's thread.
+The stall did not show again with real processes: at 0.25 MB a second, on a crowded machine, the user waited 11 and 22 s before this change, and 15 and 22 s after. So only the count of reads is known to have fallen.
