@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::{Boot, KeyId, KeyProgress, KeyRing};
+use driftwood_protocol::{Boot, KeyId, KeyProgress, KeyRing, ProgramId};
 
 use super::Leader;
 use super::audit::Facts;
@@ -70,6 +70,8 @@ impl CensusList {
 #[derive(Debug, Default)]
 pub struct Census {
     pub objects: BTreeMap<KeyId, usize>,
+    /// These are not in that count, since only the leader knows which still matter.
+    pub consoles: Vec<(ProgramId, String, KeyId)>,
     /// By the key of their oldest entry.
     pub logs: BTreeMap<KeyId, usize>,
     /// Expected objects that are missing or corrupt. A backup of one may be under any key.
