@@ -274,6 +274,36 @@ fn a_repeat_that_an_operators_refusal_stops_is_in_doubt_if_an_earlier_try_was_se
 }
 
 #[test]
+fn a_read_that_follows_the_redirect_of_a_change_is_never_called_not_sent() {
+    for (first, status, outcome) in [
+        ("POST", 303, "unknown"),
+        ("DELETE", 302, "unknown"),
+        ("POST", 307, "not-sent"),
+        ("GET", 303, "not-sent"),
+    ] {
+        let guest = &mut ScriptedGuest::new();
+        let request = |line: &str| format!("{line} HTTP/1.1\r\n\r\n");
+        exchange(
+            guest,
+            &request(&format!("{first} /orders")),
+            &format!("{status} \r\nLocation: /a"),
+        );
+        exchange(guest, &request("GET /a"), "307 \r\nLocation: orders/1");
+        for (line, outcome) in [("GET /orders/1", outcome), ("GET /orders/2", "not-sent")] {
+            give_receipts(guest);
+            let stream = egress(ANCHOR, guest.peers.len() as u64 + 1);
+            let fd = ask(guest, "model:80", &request(line));
+            let refusal =
+                "HTTP/1.1 403 \r\nDriftwood-Outcome: not-sent\r\nContent-Length: 0\r\n\r\n";
+            guest.peer(stream).sender.write(refusal.as_bytes());
+            guest.peer(stream).sender.end(Ending::Clean);
+            let answer = guest.read(fd).unwrap();
+            assert!(answer.contains(&format!("Outcome: {outcome}")), "{first} {status}: {answer}");
+        }
+    }
+}
+
+#[test]
 fn a_repeat_that_is_over_the_programs_budget_is_in_doubt_if_an_earlier_try_was_sent() {
     let guest = &mut ScriptedGuest::new();
     time_out(guest, "model:80", &named(1, 0));

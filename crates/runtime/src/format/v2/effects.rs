@@ -70,6 +70,8 @@ pub(crate) enum CallName {
     Content(u64),
     /// From level 3 on.
     Refused(u64),
+    /// From level 5 on.
+    Redirected(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,11 +1,11 @@
 //! Makes an effect of a connection's next request, and decides whether that gets another attempt.
 
 use bytes::Bytes;
-use driftwood_http::{Notice, Outcome, StatusCode, is_mcp_post};
+use driftwood_http::{Notice, StatusCode, is_mcp_post};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, Frame, Retry};
 
-use super::{Answer, Connection, Effect, REQUEST_OVERHEAD_BYTES};
+use super::{Answer, Connection, Effect, REQUEST_OVERHEAD_BYTES, outcome_of_unsent};
 use crate::host::net::keys::EffectKeys;
 use crate::host::net::repeats::{Fate, Try};
 use crate::host::net::request::Request;
@@ -47,7 +47,7 @@ impl Connection {
             self.sdk_try.take().into_iter().for_each(|it| keys.repeats.add(it, Fate::Declined));
             let reason = "this program has too many connections and requests under way";
             let notice = Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason);
-            return Some(Answer::local(&notice, Outcome::NotSent, &request));
+            return Some(Answer::local(&notice, outcome_of_unsent(&request.bytes, keys), &request));
         }
         self.sdk_try.into_iter().for_each(|it| keys.repeats.add(it, Fate::Taken));
         Some(Answer::Awaited(self.begin_effect(request, streams, keys)))

@@ -1,10 +1,10 @@
 //! What becomes of a connection's requests when the guest closes it.
 
-use driftwood_http::{Notice, Outcome, StatusCode};
+use driftwood_http::{Notice, StatusCode};
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Frame, Retry};
 
-use super::{Answer, Connection, Effect, REQUEST_OVERHEAD_BYTES};
+use super::{Answer, Connection, Effect, REQUEST_OVERHEAD_BYTES, outcome_of_unsent};
 use crate::host::Error;
 use crate::host::net::keys::EffectKeys;
 use crate::host::net::repeats::{Abandoned, Fate, content_of};
@@ -113,7 +113,7 @@ impl Connection {
         {
             let reason = "the child has no room for another connection";
             let notice = Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason);
-            self.answer = Answer::local(&notice, Outcome::NotSent, request);
+            self.answer = Answer::local(&notice, outcome_of_unsent(&request.bytes, keys), request);
             streams.forget(stream, Frame::Release);
             self.settle(Fate::Declined, keys);
         }

@@ -11,11 +11,12 @@ mod resumable;
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
-use driftwood_http::{Notice, Outcome, StatusCode};
+use driftwood_http::{Notice, OUTCOME_HEADER, Outcome, Response, StatusCode};
 use driftwood_protocol::answer_pieces::Piece;
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame};
+use serde_json::Value;
 
 use self::resumable::{Next, Resumable};
 use super::gathering;
@@ -332,7 +333,7 @@ impl Connection {
             self.answer = match sends {
                 1 => Answer::local(
                     &Notice::new(StatusCode::FORBIDDEN, reason),
-                    Outcome::NotSent,
+                    outcome_of_unsent(&request.bytes, keys),
                     request,
                 ),
                 _ => Answer::in_doubt(&reason, request, keys),
@@ -406,10 +407,7 @@ impl Connection {
                 }
                 Answer::Resumable(answer) => self.after_stream(answer, streams, keys),
                 Answer::Awaited(effect) if self.may_show(&effect, streams) => {
-                    let unread = streams.get(effect.stream).receiver.unread();
-                    let received = if self.gathered.is_empty() { unread } else { &self.gathered };
-                    self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, received));
-                    Answer::Streaming(effect.stream)
+                    self.show(&effect, streams, keys)
                 }
                 Answer::Awaited(effect) => {
                     let has_begun = streams.get(effect.stream).has_received();
@@ -426,6 +424,32 @@ impl Connection {
                 },
             };
         }
+    }
+
+    fn show(&mut self, effect: &Effect, streams: &mut Streams, keys: &mut EffectKeys) -> Answer {
+        let unread = streams.get(effect.stream).receiver.unread();
+        let received = if self.gathered.is_empty() { unread } else { &self.gathered };
+        // Most answers are successes, which need not be parsed.
+        if received.get("HTTP/1.1 ".len()) != Some(&b'2')
+            && streams.accounts_for_requests()
+            && let Ok(Some((head, length))) = Response::parse(received)
+        {
+            keys.repeats.handle_redirect(&effect.request.bytes, &head);
+            if head.headers.lists(OUTCOME_HEADER, "not-sent")
+                && keys.repeats.follows_redirect(&effect.request.bytes)
+            {
+                let body = serde_json::from_slice(&received[length..]).unwrap_or(Value::Null);
+                let why = body["error"]["message"].as_str().and_then(|it| it.split_once(": "));
+                let reason =
+                    format!("its redirect was not followed: {}", why.unwrap_or_default().1);
+                self.gathered = BytesMut::new();
+                streams.forget(effect.stream, Frame::Release);
+                self.settle(Fate::Taken, keys);
+                return Answer::in_doubt(&reason, &effect.request, keys);
+            }
+        }
+        self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, received));
+        Answer::Streaming(effect.stream)
     }
 
     fn has_pieces(&self, effect: &Effect, streams: &Streams) -> bool {
@@ -516,8 +540,16 @@ impl Connection {
     fn outcome_of_refused(&self, start: &[u8], streams: &Streams, keys: &EffectKeys) -> Outcome {
         match streams.accounts_for_requests() && keys.repeats.follows_effect(start, &self.rule) {
             true => Outcome::Unknown(doubt(keys.interface)),
-            false => Outcome::NotSent,
+            false => outcome_of_unsent(start, keys),
         }
+    }
+}
+
+/// Likewise, the guest hears only of the last request that its library makes to follow redirects.
+fn outcome_of_unsent(start: &[u8], keys: &EffectKeys) -> Outcome {
+    match keys.repeats.follows_redirect(start) {
+        true => Outcome::Unknown(doubt(keys.interface)),
+        false => Outcome::NotSent,
     }
 }
 

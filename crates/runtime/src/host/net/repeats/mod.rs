@@ -8,9 +8,10 @@
 mod filter;
 mod guessed;
 mod named;
+mod redirects;
 
 use bytes::Bytes;
-use driftwood_http::{CALL_HEADER, COUNT_HEADER, Headers, Request};
+use driftwood_http::{CALL_HEADER, COUNT_HEADER, Headers, Request, Response};
 use driftwood_protocol::{EgressRule, FormatLevel};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -80,6 +81,21 @@ impl Repeats {
     /// Whether the request that begins with `start` repeats a try that may have been carried out.
     pub fn follows_effect(&self, start: &[u8], rule: &EgressRule) -> bool {
         named::Try::of(start, rule).is_some_and(|it| self.named.follows_effect(it))
+    }
+
+    /// Whether it may be a library's way to the answer of a change that has been made.
+    pub fn follows_redirect(&self, start: &[u8]) -> bool {
+        let mut paths = self.named.redirects().peekable();
+        let read = || redirects::read_by(&Request::parse(start).ok()??.0);
+        paths.peek().and_then(|_| read()).is_some_and(|read| paths.any(|it| it == read))
+    }
+
+    /// Notes where `answer` leads, if that is a redirect.
+    pub fn handle_redirect(&mut self, request: &[u8], answer: &Response) {
+        if let (300..400, Ok(Some((head, _)))) = (answer.status, Request::parse(request)) {
+            let path = redirects::read_after(&head, answer, self.follows_redirect(request));
+            path.into_iter().for_each(|it| self.named.note_redirect(it));
+        }
     }
 
     pub fn add(&mut self, of: Try, fate: Fate) {

@@ -25,6 +25,8 @@ enum Name {
     Content(u64),
     /// No call, but a content that an operator has refused. It is listed among those that have failed.
     Refused(u64),
+    /// No call, but a path to which the answer to a change has [led](super::redirects). It is among those taken.
+    Redirected(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -135,7 +137,7 @@ impl Calls {
     fn forget(&mut self, of: Try) {
         match of.name {
             Name::Given(call) => self.forgotten = self.forgotten.max(call),
-            Name::Refused(_) => {}
+            Name::Refused(_) | Name::Redirected(_) => {}
             Name::Content(hash) => {
                 self.forgotten_contents.insert(if of.is_spent { !hash } else { hash });
             }
@@ -170,8 +172,17 @@ impl Calls {
     pub fn refused(&self) -> impl Iterator<Item = u64> {
         self.failed.iter().filter_map(|(it, _)| match it.name {
             Name::Refused(content) => Some(content),
-            Name::Given(_) | Name::Content(_) => None,
+            Name::Given(_) | Name::Content(_) | Name::Redirected(_) => None,
         })
+    }
+
+    pub fn note_redirect(&mut self, path: u64) {
+        self.settle(Try { name: Name::Redirected(path), number: 0, is_spent: false }, Fate::Taken);
+    }
+
+    pub fn redirects(&self) -> impl Iterator<Item = u64> {
+        let path = |it: &Try| if let Name::Redirected(path) = it.name { Some(path) } else { None };
+        self.taken.iter().filter_map(path)
     }
 
     pub fn fates(&mut self) -> impl Iterator<Item = &mut Fate> {
@@ -186,6 +197,6 @@ impl Calls {
     }
 }
 
-convert!(enum Name as stored::CallName { Given(call), Content(hash), Refused(hash) });
+convert!(enum Name as stored::CallName { Given(call), Content(hash), Refused(hash), Redirected(hash) });
 convert!(struct Try as stored::NamedTry { name, number, is_spent });
 convert!(struct Calls as stored::NamedCalls { failed, taken, forgotten, forgotten_contents });
