@@ -102,6 +102,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/carry/stateless.py"),
     file!("python", "guest/_driftwood/carry/suspended.py"),
     file!("python", "guest/_driftwood/carry/taking.py"),
+    file!("python", "guest/_driftwood/carry/unnamed.py"),
     file!("python", "guest/_driftwood/clocks.py"),
     file!("python", "guest/_driftwood/constants.py"),
     file!("python", "guest/_driftwood/draws.py"),

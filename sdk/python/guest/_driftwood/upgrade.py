@@ -37,7 +37,7 @@ def answer_in_front():
 def _ending_the_start(original):
     @functools.wraps(original)
     def method(*arguments, **options):
-        start.note()
+        start.note(original.__name__ == "listen")
         return original(*arguments, **options)
 
     return method

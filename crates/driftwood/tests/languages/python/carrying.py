@@ -22,16 +22,23 @@ sys.path.insert(0, folder)
 start.note_build()
 main = sys.modules["__main__"] = types.ModuleType("__main__")
 main.__file__ = folder + "/main.py"
+def run_app(app=None):
+    start.note()
+    if side == "old":
+        exec(then, vars(main), {"app": app} if app else {})
+        status, body = carry.give(json.loads(plan), main, sys.modules.get("main"))
+    else:
+        status, body = carry.take(json.loads(plan), main, None, sys.stdin.buffer.read())
+        if status == 200:
+            exec(then, vars(main), {"app": app} if app else {})
+    sys.stdout.buffer.write(b"%d" % status + body)
+    sys.exit()
+
+# It stands for a library's server.
+sys.modules["web"] = web = types.ModuleType("web")
+web.run_app, web.connect = run_app, lambda: start.note(False)
 exec(compile(open(main.__file__).read(), main.__file__, "exec"), vars(main))
-start.note()
-if side == "old":
-    exec(then, vars(main), {})
-    status, body = carry.give(json.loads(plan), main, sys.modules.get("main"))
-else:
-    status, body = carry.take(json.loads(plan), main, None, sys.stdin.buffer.read())
-    if status == 200:
-        exec(then, vars(main), {})
-sys.stdout.buffer.write(b"%d" % status + body)
+run_app()
 """
 
 # What the SDK of 0.5.0 gave for the codes and plans below, by name.
@@ -531,6 +538,89 @@ def a_package_in_a_folder_on_the_path_runs_once():
             carried(files | {"main.py": text}, lives=use + "memory.notes.append(1)", keep=[name], check=use + "assert memory.notes == [1]")
     twice = use + "import src.shop.memory"
     stopped(409, ["`src.shop.memory.notes`", "twice"], files | {"main.py": main}, lives=twice, keep=["src.shop.memory.notes"])
+
+
+def what_a_factory_has_made_is_carried_or_named():
+    closure = """
+        import web
+        def create_app(conversation):
+            turns, settings = 0, {"model": "small"}
+            class Handler:
+                def get(self):
+                    nonlocal turns
+                    turns += 1
+                    conversation.append(settings["model"])
+                    return conversation, turns
+            return Handler
+        web.run_app(create_app([]))
+    """
+    names, lives = ["create_app.conversation", "create_app.turns"], "app().get()"
+    assert "settings" not in stopped(409, names, closure, lives=lives)
+    assert sorted(upgrade(closure, lives=lives, is_dry_run=True)["proposal"]["keep"]) == names
+    carried(closure, closure.replace("small", "large"), lives=lives, keep=names, check="assert app().get() == (['small', 'large'], 2)")
+    carried(closure, lives=lives, drop=names)
+    carried(closure)
+    stopped(409, names, closure.replace("web.run", "web.connect(); web.run"), lives=lives)
+    twice = closure.replace("create_app([])", "[create_app([]), create_app([])]")
+    stopped(409, ["several"], twice, lives="app[1]().get()", keep=names)
+
+    for name, made, lives, check in [
+        ("create.Handler.said", "class Handler:\n    said = []\n  return Handler", "app.said.append(1)", "app.said"),
+        ("create.get.said", "def get(): pass\n  get.said = []\n  return get", "app.said.append(1)", "app.said"),
+        ("run_app.app", "return {'said': []}", "app['said'].append(1)", "app['said']"),
+        ("Agent.self", "web.route = Agent().get", "web.route().append(1)", "web.route()"),
+    ]:
+        agent = "import web\nclass Agent:\n  def __init__(self): self.said = []\n  def get(self): return self.said\n"
+        code = f"{agent}def create():\n  {made}\nweb.run_app(create())"
+        stopped(409, [f"`{name}`"], code, lives=lives)
+        carried(code, lives=lives, keep=[name], check=f"assert {check} == [1]")
+        carried(code)
+
+
+def what_a_variable_answers_for_or_is_garbage_needs_no_other_name():
+    code = """
+        import itertools, web
+        class Agent:
+            def __init__(self): self.said = []
+        state = {"agents": [Agent(), Agent()]}
+        def create_app(said):
+            ids = itertools.count()
+            def garbage(): return garbage, ids
+            return lambda: said.append(1)
+        web.run_app(create_app(state["agents"][1].said))
+    """
+    carried(code, lives="app()", keep=["state"], check="app(); assert state['agents'][1].said == [1, 1]")
+
+
+def what_a_decorator_or_a_bound_method_holds_is_carried_or_named():
+    code = """
+        class Budgeted:
+            def __init__(self, function): self.spent = 0
+        def counted(function):
+            def wrapper():
+                wrapper.calls += 1
+            wrapper.calls = 0
+            return wrapper
+        @Budgeted
+        def pay(): pass
+        @counted
+        def ask(): pass
+        @(lambda cls: cls())
+        class Memory:
+            def __init__(self): self.notes = []
+    """
+    names, lives = ["pay", "ask.calls", "Memory"], "pay.spent = 5; ask(); Memory.notes.append(1)"
+    stopped(409, [f"`{it}`" for it in names], code, lives=lives)
+    carried(code, lives=lives, keep=["pay.spent", "ask.calls", "Memory.notes"], check="assert (pay.spent, ask.calls, Memory.notes) == (5, 1, [1])")
+    for name, text in [
+        ("next_id", "next_id = count(1).__next__"),
+        ("Order.next_id", "class Order: next_id = count(1).__next__"),
+        ("Order.id", "@dataclass\nclass Order: id: int = field(default_factory=count(1).__next__)"),
+        ("next_id", "def next_id(ids=count(1)): return next(ids)"),
+    ]:
+        code = f"from dataclasses import *\nfrom itertools import count\n{text}"
+        stopped(409, [f"`{name}`"], code)
+        carried(code, drop=[name])
 
 
 def open_files_are_flushed_and_an_open_transaction_makes_it_wait():

@@ -30,6 +30,8 @@ def why_ambiguous(place: Place, project: Project, other_main: types.ModuleType |
         and (ours[name] is not theirs[name] or is_scalar(ours[name]) or not is_open(ours[name]))
     ):
         return "exists twice, since main.py has also been imported as `main`: move it to another module"
+    if len(project.spots.get(name, ())) > 1:
+        return "exists several times, since its function or class has been called again, so it can only be in `drop`"
     if project.has_run_twice(place):
         return "exists twice, since its file has been imported under two names"
     return None

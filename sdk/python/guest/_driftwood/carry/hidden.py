@@ -7,7 +7,7 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from .kinds import family_of, is_code, is_scalar
+from .kinds import family_of, is_code, is_leaf, is_scalar, wrapped_by, wraps_objects
 from .source import Source, is_as_written, source_of
 
 # What `owner` is in `owner.name = ...`, where a method assigns to its class. The last is `type(self)`.
@@ -21,19 +21,31 @@ def state_in(name: str, value: object, text: Source, assigned: set[tuple[str, st
         yield name, value
     if isinstance(value, enum.EnumMeta) or not isinstance(value, (type, types.FunctionType)):
         return
+    yield from _in_factories(name, value)
+    # A decorator knows the function by another name.
+    if isinstance(value, types.FunctionType):
+        assigned = assigned | {(name.rpartition(".")[2], it) for _, it in assigned if not is_code(vars(value).get(it))}
     owners = (name.rpartition(".")[2], *(OWN_CLASS if isinstance(value, type) else ()))
     for attribute, member in list(vars(value).items()):
         path, initial = f"{name}.{attribute}", text.initial.get(f"{name}.{attribute}")
         member = getattr(member, "__func__", member) if isinstance(member, (classmethod, staticmethod)) else member
         if attribute.startswith("__") and attribute.endswith("__"):
             continue
-        if any((owner, attribute) in assigned for owner in owners):
+        if any((owner, attribute) in assigned for owner in owners) or wraps_objects(member):
             yield path, member
         elif is_code(member) or isinstance(member, CACHE):
             if getattr(member, "__qualname__", "").startswith(f"{name}.") or hides_state(member):
                 yield from state_in(path, member, text, assigned)
         elif initial and _may_have_changed(attribute, initial, member):
             yield path, member
+
+
+def _in_factories(name: str, cls: object) -> Iterator[tuple[str, Any]]:
+    """As in `field(default_factory=count().__next__)`."""
+    for table in ("__dataclass_fields__", "__pydantic_fields__"):
+        for key, field in vars(cls).get(table, {}).items():
+            if wraps_objects(factory := field.default_factory) and not all(map(is_leaf, wrapped_by(factory))):
+                yield f"{name}.{key}", factory
 
 
 def _may_have_changed(attribute: str, initial: ast.expr, value: object) -> bool:
@@ -56,7 +68,8 @@ def hides_state(function: Any, seen: tuple[object, ...] = ()) -> bool:
         for initial, value in zip(text.defaults.get((code.co_firstlineno, code.co_name), ()), defaults, strict=False):
             # One that is given by a name is that variable's business.
             is_same = isinstance(initial, (ast.Name, ast.Attribute)) or is_as_written(initial, value)
-            if family_of(value) and (is_same is False or value and not is_same):
+            is_filled = family_of(value) and (is_same is False or value and not is_same)
+            if is_filled or hasattr(type(value), "__next__") and not is_same:
                 return True
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             try:

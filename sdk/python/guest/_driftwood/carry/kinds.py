@@ -19,6 +19,7 @@ OPEN_BASES = {
     *sum(FAMILIES, ()),
 }
 
+PLAIN = {type(None), bool, int, float, str, bytes}
 PRIMITIVES = (type(None), int, float, complex, str, bytes, range, enum.Enum)
 # Instances of these modules' classes never change. Most programs import few of them.
 MODULES_OF_SCALARS = {"datetime", "decimal", "fractions", "ipaddress", "pathlib", "re", "uuid", "zoneinfo"}
@@ -34,7 +35,7 @@ CODE = (
     types.UnionType,
     functools.partial,
 )
-
+BOUND_BUILT_INS = (types.BuiltinFunctionType, types.MethodWrapperType)
 
 HEAP_TYPE, IMMUTABLE_TYPE = 1 << 9, 1 << 8
 
@@ -55,6 +56,24 @@ def is_scalar(value: Any) -> bool:
     if issubclass(type(value), (tuple, frozenset)):
         return all(is_scalar(it) or is_code(it) for it in value)
     return issubclass(type(value), PRIMITIVES) or package_of(value) in MODULES_OF_SCALARS
+
+
+def wraps_objects(value: Any) -> bool:
+    """Whether it is code with an object in it, such as `notes.append`."""
+    if type(value) in BOUND_BUILT_INS:
+        return not is_leaf(value.__self__)
+    return type(value) is functools.partial or type(value) is types.MethodType
+
+
+def wrapped_by(value: Any) -> list[Any]:
+    if type(value) is functools.partial:
+        return [value.func, *value.args, *value.keywords.values()]
+    return [value.__func__ if type(value) is types.MethodType else value.__name__, value.__self__]
+
+
+def is_leaf(value: object) -> bool:
+    """Whether there is nothing in it to compare."""
+    return type(value) in PLAIN or is_scalar(value) or is_code(value) and not wraps_objects(value)
 
 
 def family_of(value: object) -> tuple[type, ...] | None:

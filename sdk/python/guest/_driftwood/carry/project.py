@@ -1,16 +1,18 @@
 """The project's own modules, which of their names are variables, and where a dotted path leads."""
 
 import ast
+import functools
+import gc
 import importlib
 import os
 import sys
 import types
 from typing import Any, NamedTuple
 
-from . import source, start
-from .hidden import hides_state, state_in
-from .kinds import attributes, is_code, is_scalar
-from .source import is_as_written, module_of, own_namespaces
+from . import source, start, unnamed
+from .hidden import CACHE, hides_state, state_in
+from .kinds import BOUND_BUILT_INS, attributes, family_of, is_code, is_leaf, is_scalar, wraps_objects
+from .source import is_as_written, is_own, module_of, own_namespaces
 from .stateless import is_stateless
 
 
@@ -34,6 +36,10 @@ class Place(NamedTuple):
     first: Any
 
 
+def _place_of(spot: unnamed.Spot) -> Place:
+    return Place(spot.name, spot.name, spot.holder, spot.key, spot.value, start.of_spot(spot))
+
+
 class Project:
     def __init__(self, main: types.ModuleType) -> None:
         self.main = main
@@ -53,6 +59,34 @@ class Project:
         self.values = {id(it) for _, it in held}
         # The ids of the objects that have been in one variable since the start. That answers for them.
         self.named = {id(it) for first, it in held if type(first) is start.First and start.is_original(first, it)}
+
+    @functools.cached_property
+    def spots(self) -> dict[str, list[unnamed.Spot]]:
+        """By name. Whether garbage has been collected yet must decide nothing."""
+        if any(map(self._may_have_changed, unnamed.spots())):
+            gc.collect()
+        found: dict[str, dict[object, unnamed.Spot]] = {}
+        for it in unnamed.spots():
+            found.setdefault(it.name, {}).setdefault(it.identity(), it)
+        return {name: list(it.values()) for name, it in found.items()}
+
+    def _is_bound_anew(self, spot: unnamed.Spot) -> bool:
+        if (first := start.of_spot(spot)) is not start.UNKNOWN:
+            return not start.is_original(first, spot.value)
+        if type(spot.holder) is types.CellType:
+            return spot.name.rpartition(".")[2] in source.read(spot.function.__code__.co_filename).nonlocals
+        assigned = (name for it in self.sources.values() for owner, name in it.attributes if owner != "self")
+        return spot.holder is not None and spot.key in assigned
+
+    def _may_have_changed(self, spot: unnamed.Spot) -> bool:
+        value = spot.value
+        if is_stateless(value) and not is_own(type(value)):
+            return False
+        if self._is_bound_anew(spot):
+            return True
+        if isinstance(value, CACHE):
+            return hides_state(value)
+        return not (is_leaf(value) or id(value) in self.values or self.is_unchanged(start.of_spot(spot), value))
 
     def load_module_of(self, path: str, imported_as: dict[str, str]) -> str | None:
         """New code may import a module only when it first needs it. Returns why it cannot be loaded."""
@@ -79,14 +113,18 @@ class Project:
         steps = path.split(".")
         for count in reversed(range(len(steps))):
             module, name = ".".join(steps[:count]), steps[count]
+            if spots := self.spots.get(dotted(module, name)):
+                place = _place_of(spots[0])
+                break
             module = self._by_import.get(module, module)
             if name in self.modules.get(module, ()):
+                module, name = self.origin(module, name)
+                variable, namespace = dotted(module, name), self.modules[module]
+                place = Place(variable, variable, namespace, name, namespace[name], self._first(module, namespace, name))
                 break
         else:
             return None
-        module, name = self.origin(module, name)
-        variable, namespace = dotted(module, name), self.modules[module]
-        place = Place(variable, variable, namespace, name, namespace[name], self._first(module, namespace, name))
+        variable = place.variable
         for step in steps[count + 1 :]:
             holder = place.value
             if isinstance(holder, types.ModuleType) and step not in vars(holder):
@@ -181,18 +219,36 @@ class Project:
                 place = Place(path, path, namespace, name, value, self._first(module, namespace, name))
                 if is_bound_anew:
                     add(place)
-                elif name in text.defined:
+                # A decorator may have put an object in the definition's place.
+                elif name in text.defined and (is_code(value) or not (is_own(type(value)) or family_of(value))):
                     for inner, held in state_in(name, value, text, assigned):
                         found = self.find(dotted(module, inner))
                         first = found.first if isinstance(found, Place) and not hides_state(held) else start.UNKNOWN
                         add(Place(dotted(module, inner), path, None, inner, held, first))
-                elif is_foreign or is_code(value) and not hides_state(value) and not start.wraps_objects(value):
+                elif is_foreign or is_code(value) and not hides_state(value) and not wraps_objects(value):
                     continue
                 else:
                     # A table may be too large to have been copied.
                     is_table = name.isupper() and not self.is_unchanged(place.first, value)
                     add(place, is_scalar(value) or is_table and bool(is_as_written(text.initial.get(name), value)))
-        return variables | self._stored_in_libraries(), constants
+        variables |= self._stored_in_libraries()
+        # As in `remember = state["notes"].append`.
+        bound = [it for it in variables.values() if type(it.value) in BOUND_BUILT_INS and start.is_original(it.first, it.value)]
+        reach = unnamed.Reach(start.LIBRARY_DEPTH_MAX)
+        reach.add([*constants.values(), *(it.value for it in variables.values() if type(it.value) not in BOUND_BUILT_INS)])
+        for it in [it for it in bound if reach.has(it.value.__self__)]:
+            del variables[it.name]
+        return variables | self._unnamed(reach), constants
+
+    def _unnamed(self, reach: unnamed.Reach) -> dict[str, Place]:
+        """The state for which no variable answers."""
+        found = {}
+        for name, spots in self.spots.items():
+            for it in filter(self._may_have_changed, spots):
+                if not (it.function and reach.has(it.function) or not self._is_bound_anew(it) and reach.has(it.value)):
+                    found[name] = _place_of(it)
+                    reach.add([it.value])
+        return found
 
     def _stored_in_libraries(self) -> dict[str, Place]:
         """As by `openai.api_key = key`."""

@@ -4,7 +4,6 @@ The start ends when the program first listens or connects, since until then nobo
 The copy shares scalars and code with the program, and keeps none of its other objects alive.
 """
 
-import functools
 import itertools
 import os
 import re
@@ -12,18 +11,22 @@ import sys
 import types
 from typing import Any, NamedTuple
 
-from . import source
+from . import source, unnamed
 from .hidden import hides_state
 from .kinds import (
+    PLAIN,
     Step,
     attributes,
     contents,
     family_of,
     is_code,
+    is_leaf,
     is_open,
     is_scalar,
     members,
     type_name,
+    wrapped_by,
+    wraps_objects,
 )
 from .source import is_own, own_namespaces
 from .spelling import is_declared
@@ -34,9 +37,9 @@ MEMBERS_MAX = 5000
 DEPTH_MAX = 24
 LIBRARY_DEPTH_MAX = 3
 LIBRARY_OBJECTS_MAX = 200
+UNNAMED_OBJECTS_MAX = 200
 
 UNKNOWN: Any = object()
-PLAIN = {type(None), bool, int, float, str, bytes}
 
 _modules_of_build = 0
 # By the id of a module's namespace, or of a class or function.
@@ -45,6 +48,9 @@ _copies: dict[int, dict[str, Any]] | None = None
 _libraries: dict[int, dict[str, Any]] = {}
 # Copies of those of their attributes that the project assigns.
 _stored: dict[tuple[int, str], Any] = {}
+# By `Spot.identity`.
+_unnamed: dict[tuple[str, int], Any] = {}
+_has_listened = False
 
 
 class Origin(NamedTuple):
@@ -75,15 +81,9 @@ class First:
         self.is_shared = self.is_variable = False
 
 
-def wraps_objects(value: object) -> bool:
-    return type(value) is functools.partial or type(value) is types.MethodType
-
-
 def _members(value: Any) -> tuple[dict[Step, Any], list[Any]] | None:
-    if type(value) is functools.partial:
-        return {}, [value.func, *value.args, *value.keywords.values()]
-    if type(value) is types.MethodType:
-        return {}, [value.__func__, value.__self__]
+    if wraps_objects(value):
+        return {}, wrapped_by(value)
     if type(value) is bytearray:
         return {}, [bytes(value)]
     if type(value) is set and all(map(is_scalar, value)):
@@ -100,10 +100,11 @@ class _Copier:
         self._has_addresses = has_addresses
         self._made: dict[int, First] = {}
         self._members_left = self._library_objects_left = 0
+        self._unnamed_left = UNNAMED_OBJECTS_MAX
 
     def declare(self, value: object) -> Any:
         """Variables come first, so that each is copied within its own limits."""
-        if _is_leaf(value):
+        if is_leaf(value):
             return value
         first = self._made.get(id(value))
         if first:
@@ -118,8 +119,17 @@ class _Copier:
             self._fill(first, value, 0, 0)
         return first
 
+    def add_unnamed(self, spot: unnamed.Spot) -> Any:
+        """An instance is no further holder of itself."""
+        if spot.holder is None and id(spot.value) in self._made:
+            return self._made[id(spot.value)]
+        self._unnamed_left -= not is_leaf(spot.value)
+        self._members_left = MEMBERS_MAX if self._unnamed_left >= 0 else 0
+        self._library_objects_left = LIBRARY_OBJECTS_MAX
+        return self._copy(spot.value, 0, 0)
+
     def _copy(self, value: object, depth: int, library_depth: int) -> Any:
-        if _is_leaf(value):
+        if is_leaf(value):
             return value
         if first := self._made.get(id(value)):
             first.is_shared = True
@@ -148,10 +158,6 @@ class _Copier:
             first.rest = [self._copy(it, depth + 1, library_depth) for it in found[1]]
 
 
-def _is_leaf(value: object) -> bool:
-    return type(value) in PLAIN or is_scalar(value) or is_code(value) and not wraps_objects(value)
-
-
 def copy(value: object) -> Any:
     """Any object with equal contents is the same as this."""
     copier = _Copier(has_addresses=False)
@@ -166,8 +172,12 @@ def note_build() -> None:
     _modules_of_build = len(sys.modules)
 
 
-def note() -> None:
-    global _copies
+def note(is_listening: bool = True) -> None:
+    """A program that has connected first may make its server only afterwards."""
+    global _copies, _has_listened
+    if _copies is None or is_listening and not _has_listened:
+        unnamed.note()
+    _has_listened |= is_listening
     if _copies is not None:
         return
     _copies = {}
@@ -188,6 +198,10 @@ def note() -> None:
         values += [(_copies[holder][name], held[name]) for name in names]
     for first, value in values:
         copier.fill(first, value)
+    for spot in unnamed.spots():
+        # To share a function would keep it from being collected.
+        if spot.identity() not in _unnamed and type(spot.value) is not types.FunctionType:
+            _unnamed[spot.identity()] = copier.add_unnamed(spot)
     assigned = {name for it in namespaces for name in _assigned_attributes(it["__file__"])} if _libraries else set()
     for library, held in _libraries.items():
         for name in assigned & held.keys():
@@ -212,10 +226,14 @@ def of_code(value: object) -> dict[str, Any]:
     return (_copies or {}).get(id(value), {}) if is_code(value) else {}
 
 
+def of_spot(spot: unnamed.Spot) -> Any:
+    return _unnamed.get(spot.identity(), UNKNOWN)
+
+
 def in_library(module: types.ModuleType, name: str) -> Any:
     """Only what the project assigns, and what cannot change, is known."""
     value = _libraries.get(id(module), {}).get(name, UNKNOWN)
-    return value if _is_leaf(value) else _stored.get((id(module), name), UNKNOWN)
+    return value if is_leaf(value) else _stored.get((id(module), name), UNKNOWN)
 
 
 def at(first: Any, step: Step) -> Any:

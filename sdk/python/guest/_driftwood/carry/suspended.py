@@ -57,6 +57,8 @@ def _state_of(frame: types.FrameType, project: Project, module: str) -> list[str
     arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
 
     def is_state(name: str, value: object) -> bool:
+        if name in code.co_cellvars and dotted(module, code.co_qualname, name) in project.spots:
+            return False
         if is_scalar(value):
             return name in stored and name in read
         return (name in stored or name in arguments) and not (

@@ -59,6 +59,8 @@ def take(plan: Plan, main: types.ModuleType, other_main: types.ModuleType | None
         return (200, json.dumps({"refused": refused}).encode()) if plan["is_dry_run"] else refusal(refused)
     for name, value in zip(carried, pouring.pour(len(carried)), strict=True):
         if value is not places[name].value:
+            if places[name].holder is None:
+                return refusal({name: "cannot be filled, and no variable holds it: put it in one"})
             project.rebind(places[name], value)
     return 200, b"{}"
 
