@@ -1,7 +1,8 @@
 // Finds the locals that an inner function captures. Those may outlive their function, and hold a conversation.
 
 /** @typedef {Record<string, any>} Node */
-/** @typedef {{ name: string, path: string[], kind: string, init?: Node?, at?: Node }} Local `at` declares it, or is the body of which it is a parameter. */
+/** @typedef {{ name: string, path: string[], kind: string, init?: Node?, at: Node, isParameter?: boolean, isPassed?: boolean }} Local
+ *   `at` declares it, or is the body of which it is a parameter. One that `isPassed` has no default, and so may be a variable of the caller's. */
 /** @typedef {{ used: Set<string>, captured: Set<string> }} Free */
 
 /** These have finished with a callback when they return. */
@@ -23,6 +24,9 @@ export function namesIn(pattern) {
   return parts.filter(Boolean).flatMap(namesIn);
 }
 
+/** @param {Node} body @param {string} name */
+export const assigns = (body, name) => [...nodesIn(body, () => true)].some((it) => /^(Assignment|Update)Expression$/.test(it.type) && (it.left ?? it.argument).name === name);
+
 /** @param {Node} tree @returns {Local[]} */
 export function capturedLocals(tree) {
   /** @type {Local[]} */
@@ -42,7 +46,7 @@ export function capturedLocals(tree) {
       for (const name of captured) free.captured.add(name);
     }
     for (const local of declaredBy(node, isInFunction)) {
-      if (free.captured.delete(local.name) && local.at) found.push({ ...local, path });
+      if (free.captured.delete(local.name)) found.push({ ...local, path });
       free.used.delete(local.name);
     }
     const callee = parent.callee?.property ?? parent.callee;
@@ -54,12 +58,13 @@ export function capturedLocals(tree) {
   return found;
 }
 
-/** A parameter counts only if it has a default. Otherwise it is the caller's. @param {Node} node @param {boolean} isInFunction @returns {Omit<Local, "path">[]} */
+/** @param {Node} node @param {boolean} isInFunction @returns {Omit<Local, "path">[]} */
 function declaredBy(node, isInFunction) {
   if (/Function/.test(node.type)) {
     return node.params.flatMap((/** @type {Node} */ it) => {
-      const at = it.type === "AssignmentPattern" && !node.expression ? node.body : undefined;
-      return namesIn(it).map((name) => ({ name, kind: /^(Array|Object|New)Expression$/.test(it.right?.type) ? "let" : "const", at }));
+      const isPassed = it.type !== "AssignmentPattern" || node.expression;
+      const isFresh = !isPassed && /^(Array|Object|New)Expression$/.test(it.right.type);
+      return namesIn(it).map((name) => ({ name, kind: isFresh ? "let" : "const", at: node.body, isParameter: true, isPassed }));
     });
   }
   if (node.type !== "BlockStatement") return [];

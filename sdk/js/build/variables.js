@@ -9,7 +9,9 @@ import { parse } from "acorn";
 import { transform } from "esbuild";
 
 import { shapeOf, written } from "./classes.js";
-import { capturedLocals, namesIn, nodesIn } from "./closures.js";
+import { assigns, capturedLocals, namesIn, nodesIn } from "./closures.js";
+import { notesOfInstances } from "./instances.js";
+import { changesToLibraries } from "./libraries.js";
 import { wordsIn } from "./words.js";
 
 /** @typedef {Record<string, any>} Node */
@@ -89,6 +91,7 @@ async function describe(source, loader, module, path) {
   const words = new Set(source.match(/[\p{ID_Continue}$]+/gu));
   const entries = [...found].filter(([name]) => words.has(name)).map(([name, facts]) => declaration(name, name, facts));
   for (const name of globalsIn(tree)) entries.push(declaration(name, name, { kind: "let", isGlobal: true }));
+  entries.push(...changesToLibraries(tree).filter((it) => words.has(it.root.split(".")[0])).map(declarationInLibrary));
   if (assignsToExports(tree)) entries.push(declaration("exports", "module.exports", { kind: "const", isLiteral: true }));
   let text = withLocals(source, tree, offsetOf, module);
   const exported = body.find((/** @type {Node} */ it) => it.type === "ExportDefaultDeclaration")?.declaration;
@@ -104,6 +107,14 @@ async function describe(source, loader, module, path) {
 function declaration(name, place, facts) {
   const setter = facts.kind === "let" ? `, set(__value) { ${place} = __value }` : "";
   return `{ facts: ${JSON.stringify(JSON.stringify({ name, ...facts }))}, get() { return ${place} }${setter} }`;
+}
+
+/** @param {import("./libraries.js").Change} change */
+function declarationInLibrary({ path, root, how }) {
+  const facts = { name: path, kind: how === "assigns" ? "let" : "const", inLibrary: how, isGlobal: root === "process.env" };
+  // The environment would store `undefined` as a text.
+  const setter = `, set(__value) { ${root === "process.env" ? `if (__value === undefined) delete ${path}; else ` : ""}${path} = __value }`;
+  return `{ facts: ${JSON.stringify(JSON.stringify(facts))}, root() { return ${root} }, get() { return ${path} }${how === "assigns" ? setter : ""} }`;
 }
 
 /** The properties of the global object to which the file assigns anything but a function. @param {Node} tree @returns {Set<string>} */
@@ -146,13 +157,19 @@ function isLiteral(node) {
  * @param {string} source @param {Node} tree @param {ReturnType<typeof offsetsIn>} offsetOf @param {string} module
  */
 function withLocals(source, tree, offsetOf, module) {
-  const insertions = capturedLocals(tree).flatMap(({ name, path, kind, init, at }) => {
-    const [start, facts] = [offsetOf(at.loc.start), describeVariable(name, kind, init, new Set(), "", () => ({}))];
+  const insertions = capturedLocals(tree).flatMap(({ name, path, kind, init, at, isParameter, isPassed }) => {
+    const [start, facts] = [offsetOf(at.loc.start), describeVariable(name, isParameter && assigns(at, name) ? "let" : kind, init, new Set(), "", () => ({}))];
+    if (start === undefined || !/^(let|const)$/.test(facts.kind)) return [];
+    const declare = isPassed ? "declareLoose" : "declareLocal";
+    const call = `__driftwood.isStarting && __driftwood.${declare}(${JSON.stringify(module)}, ${declaration([...path, name].join("."), name, facts)})`;
     // What lowering has added is not in the source.
-    if (start === undefined || !source.startsWith(at.kind ?? "{", start) || !/^(let|const)$/.test(facts.kind)) return [];
-    const text = `;__driftwood.isStarting && __driftwood.declareLocal(${JSON.stringify(module)}, ${declaration([...path, name].join("."), name, facts)});`;
-    return [{ offset: at.kind ? start : start + 1, text }];
+    if (isParameter && at.type !== "BlockStatement") {
+      const arrow = source.lastIndexOf("=>", start - 2) + 2;
+      return arrow > 1 && /^[\s(]*$/.test(source.slice(arrow, start)) ? [{ offset: arrow, text: ` ${call} ? 0 : ` }] : [];
+    }
+    return source.startsWith(at.kind ?? "{", start) ? [{ offset: at.kind ? start : start + 1, text: `;${call};` }] : [];
   });
+  insertions.push(...notesOfInstances(source, tree, offsetOf, module));
   insertions.sort((a, b) => b.offset - a.offset);
   return insertions.reduce((whole, { offset, text }) => whole.slice(0, offset) + text + whole.slice(offset), source);
 }

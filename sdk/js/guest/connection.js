@@ -26,7 +26,7 @@ export function when(event, callback) {
 
 /** Has any error of `connect` name the address. */
 function connecting(host, port, connect) {
-  __driftwood.noteStart();
+  __driftwood.noteStart({ isConnecting: true });
   const address = /^[^[].*:|^:/.test(host) ? `[${host}]:${port}` : `${host}:${port}`;
   try {
     return connect(address);

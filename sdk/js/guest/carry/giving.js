@@ -23,12 +23,13 @@ const listed = (names, joint) => names.map((it) => `\`${it}\``).join(joint);
 /** A dry run goes on after a refusal, so that it finds them all. @param {Plan} plan @returns {Answer} */
 export function give(plan) {
   const names = new Names();
+  const parts = new Parts(names);
+  const { variables, constants } = parts.variables();
   const isDropped = (/** @type {string} */ name) => plan.drop.some((it) => names.covers(it, name));
   const refused = new Map(Object.entries(names.unreachable).filter(([name]) => !isDropped(name) || plan.keep.some((it) => isWithin(it.old, name))));
   const unreachable = Object.fromEntries(refused);
   const { kept, fresh } = findKept(plan, names, refused);
-  const [parts, paths] = [new Parts(names), [...kept.values()].map((it) => it.name)];
-  const { variables, constants } = parts.variables();
+  const paths = [...kept.values()].map((it) => it.name);
   const isKept = (/** @type {Part} */ { path }) => [...kept.values()].some((it) => isWithin(path, it.variable) && (isWithin(it.name, path) || isWithin(path, it.name)));
   const holders = [...new Set([...kept.values()].filter((it) => it.name !== it.variable).map((it) => it.variable))].map((it) => parts.of(/** @type {Place} */ (names.find(it))));
   const unlisted = variables.filter((it) => !isKept(it) && !isDropped(it.path) && !refused.has(it.path));

@@ -3,9 +3,10 @@
 /**
  * @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: "Map" | "Set", type?: string }} Field
  *   `written` is its first value as JSON, if the text has all of that.
- * @typedef {{ facts: string, get(): any, set?(value: unknown): void }} Declaration
+ * @typedef {{ facts: string, get(): any, set?(value: unknown): void, root?(): any }} Declaration
  * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, isLiteral?: boolean, isEnum?: boolean, isData?: boolean, written?: string, get(): any, set?(value: unknown): void,
- *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean, isGlobal?: boolean }} Name
+ *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean, isGlobal?: boolean, isLoose?: boolean, inLibrary?: "assigns" | "stores" | "calls", root?(): any }} Name
+ *   See build/libraries.js for the last two.
  * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
  */
 
@@ -79,14 +80,39 @@ __driftwood.declareLocal = (module, declaration) => {
   if (count <= 2) modules.push([module, [declaration]]);
 };
 
+/** A function or a class that the start has called more often than this makes data, such as a table's rows. */
+const LOOSE_MAX = 200;
+
+/** By name, the captured parameters and the instances of the start. A variable may hold each of them too. @type {Map<string, Declaration[]>} */
+const loose = new Map();
+let isListening = false;
+
+export const noteListening = () => void (isListening = true);
+
+/** @param {string} module @param {Declaration} declaration @returns {void} */
+__driftwood.declareLoose = (module, declaration) => {
+  if (isListening) return;
+  const name = [module, JSON.parse(declaration.facts).name].filter(Boolean).join(".");
+  const all = loose.get(name) ?? loose.set(name, []).get(name);
+  if (all.length < LOOSE_MAX) all.push(declaration);
+};
+
+/** @param {string} module @param {string} name @param {object} instance @param {() => object} [get] @returns {void} */
+__driftwood.noteInstance = (module, name, instance, get) => {
+  if (!isListening) __driftwood.declareLoose(module, { facts: `{"name":"${name}.this","kind":"const"}`, get: get ?? (() => instance) });
+};
+
 /** @type {(path: string, outer: string) => boolean} */
 export const isWithin = (path, outer) => path === outer || path.startsWith(`${outer}.`);
 
 /** @type {(value: unknown) => boolean} */
 export const isObject = (value) => typeof value === "object" && value !== null;
 
+/** @type {(loose: { name: string }) => boolean} */
+export const isInstance = ({ name }) => name.endsWith(".this");
+
 /** Whether it is a function that a library has made, on which a program may store things, as on Express's `app`. @param {Name} name */
-export const isLibrarysFunction = ({ kind, get, isMade, isGlobal }) => typeof get() === "function" && Boolean(isGlobal || (kind === "const" && !isMade));
+export const isLibrarysFunction = ({ kind, get, isMade, isGlobal, inLibrary }) => !inLibrary && typeof get() === "function" && Boolean(isGlobal || (kind === "const" && !isMade));
 
 export class Names {
   /** @type {Map<string, Name>} */
@@ -97,13 +123,21 @@ export class Names {
   kinds = new Map();
   /** What cannot be listed or reached, and why. @type {Record<string, string>} */
   unreachable = {};
+  /** The captured parameters and the instances, of which those that are alone under their names are in `all` too. @type {Name[]} */
+  loose = [];
 
   constructor() {
+    /** @type {Name[]} */
+    const inLibraries = [];
     for (const [module, declarations] of modules) {
       if (typeof declarations === "string") this.unreachable[module || "main"] = `is a module whose variables the build could not list (${declarations}), so it can only be in \`drop\``;
-      for (const { facts, get, set } of typeof declarations === "string" ? [] : declarations) {
-        const name = { ...JSON.parse(facts), get, set };
+      for (const { facts, get, set, root } of typeof declarations === "string" ? [] : declarations) {
+        const name = { ...JSON.parse(facts), get, set, root };
         name.name = module && !name.isGlobal ? `${module}.${name.name}` : name.name;
+        if (name.inLibrary) {
+          inLibraries.push(name);
+          continue;
+        }
         try {
           const isConstant = name.kind === "const" && (typeof get() === "function" || isFixed(get(), new Set()));
           if (this.all.has(name.name) && !name.isGlobal) {
@@ -115,6 +149,40 @@ export class Names {
         } catch {
           // Its declaration has yet to run.
         }
+      }
+    }
+    if (inLibraries.length > 0) this.#addInLibraries(inLibraries);
+    for (const [name, declarations] of loose) this.#addLoose(name, declarations);
+  }
+
+  /** @param {string} name @param {Declaration[]} declarations */
+  #addLoose(name, declarations) {
+    /** @type {Map<unknown, Name>} */
+    const distinct = new Map();
+    for (const { facts, get, set } of declarations) {
+      try {
+        // Each of its base classes notes an instance too.
+        const own = isInstance({ name }) && this.isOwn(get()) ? `${this.code.get(Object.getPrototypeOf(get()).constructor).name}.this` : name;
+        if (own !== name && loose.has(own)) continue;
+        if (set || isObject(get())) distinct.set(set ?? get(), { ...JSON.parse(facts), name, get, set, isLoose: true });
+      } catch {
+        // Its constructor has thrown.
+      }
+    }
+    this.loose.push(...distinct.values());
+    if (distinct.size === 1 && !this.all.has(name)) this.all.set(name, this.loose.at(-1));
+  }
+
+  /** An import that looks like a package's may be of one of the project's files, whose variables answer for themselves. @param {Name[]} names */
+  #addInLibraries(names) {
+    const own = new Set([...this.all.values()].filter((it) => it.kind !== "module").map((it) => it.get()));
+    for (const name of names) {
+      try {
+        const value = name.get();
+        const holdsData = name.inLibrary === "calls" ? [Array, Map, Set].some((it) => value instanceof it) : name.inLibrary === "assigns" || isObject(value);
+        if (holdsData && !own.has(name.root())) this.all.set(name.name, name);
+      } catch {
+        // Nothing is there yet.
       }
     }
   }

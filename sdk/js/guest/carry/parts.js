@@ -1,5 +1,6 @@
 // Which variables and which of their parts hold state, and which list a dry run proposes for each.
 
+import { looseState } from "./loose.js";
 import { isFixed, isLibrarysFunction, isObject, isWithin, words } from "./names.js";
 import { describe, kindOf, whyNot } from "./packing.js";
 import { canBeRead, Comparison, First, firstAt, firstOf, insideOf, isAsWritten, isOriginal, namedIn, storedOnFunction, UNKNOWN } from "./start.js";
@@ -43,6 +44,7 @@ export class Parts {
     const [variables, constants] = [[], []];
     for (const variable of this.#names.all.values()) {
       const [{ name, kind, isMade, isLiteral, written, hidesState }, value] = [variable, variable.get()];
+      if (variable.isLoose) continue;
       if (kind === "code") {
         if (hidesState) variables.push({ path: name, first: UNKNOWN, value });
         // A class's static fields, and a function's properties.
@@ -51,6 +53,10 @@ export class Parts {
           const isSame = this.#isSame(part, false) || (part.first === UNKNOWN && isObject(held) && isFixed(held, new Set()));
           if (typeof held !== "function") (isSame ? constants : variables).push(part);
         }
+      } else if (variable.inLibrary) {
+        const part = this.of({ name, variable: name, value });
+        const isSame = this.#inVariables.has(value) ? isOriginal(part.first, value) : this.#isSame(part, true);
+        if (!isSame) variables.push(part);
       } else if (isLibrarysFunction(variable)) {
         variables.push(...this.#changedOn(name, value));
       } else if (kind !== "module") {
@@ -61,7 +67,11 @@ export class Parts {
         (isConstant && !isStateless(value) ? constants : variables).push(part);
       }
     }
-    return { variables, constants };
+    const loose = new Map(looseState(this.#names, this.named, variables).map((it) => [it.path, it]));
+    for (const path of loose.keys()) {
+      if (!this.#names.all.get(path)?.isLoose) this.#names.unreachable[path] = "is the name of several values, since its function or class has been called again, so it can only be in `drop`";
+    }
+    return { variables: [...variables, ...loose.values()], constants };
   }
 
   /** @param {string} name @param {Function} value A library's. */
@@ -135,6 +145,8 @@ export class Parts {
     const { path, first, value } = part;
     const held = Array.isArray(value) || value instanceof Set ? [...value] : [value];
     if (held.length > 0 && held.every((it) => this.#isResource(it))) return void lists.drop.push(path);
+    // To carry it would put the old manifest's in place of the new.
+    if (value === process.env) return void (lists.undecided[path] = "is the environment, which comes from the new manifest");
     const why = whyNot(value, this.#names);
     if (!why) return void lists.keep.push(path);
     /** @type {Lists} */

@@ -2,7 +2,7 @@
 //
 // The start ends when the program first listens or connects, since until then nobody has told it anything.
 
-import { isDeclared, isLibrarysFunction, isObject, Names, words } from "./names.js";
+import { isDeclared, isInstance, isLibrarysFunction, isObject, Names, noteListening, words } from "./names.js";
 import { membersOf, typeOf } from "./packing.js";
 import { isStateless, noteKeys } from "./stateless.js";
 
@@ -21,6 +21,7 @@ import { isStateless, noteKeys } from "./stateless.js";
 
 /** What lies beyond these is not copied, and so cannot be shown to be unchanged. */
 const [MEMBERS_MAX, DEPTH_MAX, BYTES_MAX] = [5000, 24, 4096];
+const LOOSE_MEMBERS_MAX = 2 * MEMBERS_MAX;
 
 /** A class with this in its text keeps something out of sight. */
 const HIDES = /\.#[\w$]|rivate(Field|Add|Get|Set)|\.set\(this,|\[(native|sourceless) code\]/;
@@ -49,6 +50,8 @@ export class First {
 
 /** By variable, and by `name.key` for the properties of classes and functions. @type {Map<string, unknown> | undefined} */
 let firsts;
+/** Those of `Names.loose`, by their getters. @type {Map<unknown, unknown>} */
+export const looseFirsts = new Map();
 /** Imported data may be too large to copy, but the engine writes JSON quickly. @type {Map<string, string | undefined>} */
 const texts = new Map();
 /** @type {WeakMap<object, First>} */
@@ -135,12 +138,16 @@ function fill(first, value, left, depth) {
   }
 }
 
-__driftwood.noteStart = () => {
+/** A program that has connected first may make its server only afterwards. @param {{ isConnecting?: boolean }} [how] */
+__driftwood.noteStart = (how) => {
+  if (!how?.isConnecting) noteListening();
   if (firsts) return;
   firsts = new Map();
+  const names = new Names();
   /** @type {[string, any][]} */
   const found = [];
-  for (const variable of new Names().all.values()) {
+  for (const variable of names.all.values()) {
+    if (variable.isLoose) continue;
     const [{ name, kind, isData }, value] = [variable, variable.get()];
     if (isData) texts.set(name, jsonOf(value));
     // The bundler makes a `const` undefined until its declaration has run.
@@ -158,6 +165,14 @@ __driftwood.noteStart = () => {
     const left = { members: MEMBERS_MAX, isCut: false };
     fill(copies.get(value), value, left, 0);
     copies.get(value).isCut = left.isCut;
+  }
+  const left = { members: LOOSE_MEMBERS_MAX };
+  for (const it of names.loose) {
+    const value = it.get();
+    if (copies.has(value)) copies.get(value).isShared ||= !isInstance(it);
+    else if (isObject(value)) fill(copies.set(value, new First(value)).get(value), value, left, 0);
+    looseFirsts.set(it.get, isObject(value) ? copies.get(value) : value);
+    if (names.all.get(it.name) === it) firsts.set(it.name, looseFirsts.get(it.get));
   }
 };
 
@@ -187,7 +202,7 @@ function jsonOf(value) {
 }
 
 /** @param {Names} names */
-export const namedIn = (names) => new Set([...names.all.values()].filter((it) => isObject(it.get()) && isOriginal(firstOf(it.name), it.get())).map((it) => it.get()));
+export const namedIn = (names) => new Set([...names.all.values()].filter((it) => !it.inLibrary && !it.isLoose && isObject(it.get()) && isOriginal(firstOf(it.name), it.get())).map((it) => it.get()));
 
 /** @type {(first: unknown, step: string) => unknown} */
 export const firstAt = (first, step) => (first instanceof First && first.places?.has(step) ? first.places.get(step) : UNKNOWN);

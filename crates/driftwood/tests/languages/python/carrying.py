@@ -458,6 +458,57 @@ def what_is_stored_in_a_library_at_the_start_and_stays_so_is_a_constant():
     stopped(409, ["`string.client`"], code, lives="string.client.tries = 2")
 
 
+def a_librarys_container_that_the_project_names_is_state_once_it_has_changed():
+    for imports, path in [
+        ("import mimetypes", "mimetypes.knownfiles"),
+        ("from mimetypes import knownfiles", "knownfiles"),
+        ("import urllib.parse", "urllib.parse.uses_query"),
+        ("from http.server import SimpleHTTPRequestHandler as Handler", "Handler.extensions_map"),
+    ]:
+        add = "it.update(new=1) if type(it) is dict else it.append('new')"
+        code = f"{imports}\ndef add(it):\n    {add}\ndef say():\n    add({path})"
+        carried(code)
+        carried(code + "\nsay()")
+        stopped(409, [f"`{path}`", "neither"], code, lives="say()")
+        assert proposal(code, lives="say()")["keep"] == [path]
+        carried(code, lives="say()", keep=[path], check=f"assert 'new' in {path}")
+        carried(code, lives="say()", drop=[path], check=f"assert 'new' not in {path}")
+    carried("import sys\ndef has(name): return name in sys.modules", lives="import wave")
+    code = "import string\nvars(string)['table'] = dict.fromkeys(range(9000))\ndef say(): string.table[-1] = 1"
+    carried(code)
+    stopped(409, ["`string.table`"], code, lives="say()")
+
+
+def what_the_project_assigns_on_a_librarys_object_or_class_is_state():
+    code = "from csv import excel\nfrom sys import implementation\ndef say():\n    excel.delimiter = ';'\n    implementation.note = 1"
+    carried(code)
+    carried(code + "\nsay()")
+    stopped(409, ["`excel.delimiter`", "`implementation.note`"], code, lives="say()")
+    carried(code, lives="say()", keep=["excel.delimiter"], drop=["implementation.note"], check="assert excel.delimiter == ';'")
+
+
+def an_object_of_a_library_whose_property_the_project_sets_is_state():
+    code = '''
+        import sys
+        exec("class Config:\\n  model = property(None, lambda it, to: vars(it).update(_model=to))\\nSettings = Config()", vars(sys))
+        from sys import Settings
+        Settings.model = "small"
+        def choose(): Settings.model = "large"
+    '''
+    carried(code)
+    stopped(409, ["`Settings`"], code, lives="choose()")
+    carried(code, lives="choose()", keep=proposal(code, lives="choose()")["keep"], check="assert Settings._model == 'large'")
+
+
+def a_changed_environment_is_named_and_left_to_the_author():
+    code = "import os\nos.environ['MODE'] = 'a'\ndef log_in(): os.environ['TOKEN'] = 'b'"
+    carried(code)
+    stopped(409, ["`os.environ`"], code, lives="log_in()")
+    found = proposal(code, lives="log_in()")
+    assert not found["keep"] and not found["drop"] and list(found["undecided"]) == ["os.environ"], found
+    carried(code, lives="log_in()", drop=["os.environ"])
+
+
 def a_dry_run_drops_no_server_that_has_been_given_data_in_any_other_way():
     code = "import http.server\nserver = http.server.HTTPServer(('', 0), None, False)\n"
     for store in ["setattr(server, 'history', [])", "setattr(server, 'a' + 'b', [])", "vars(server).update(history=[])"]:
@@ -582,14 +633,19 @@ def what_a_variable_answers_for_or_is_garbage_needs_no_other_name():
         import itertools, web
         class Agent:
             def __init__(self): self.said = []
-        state = {"agents": [Agent(), Agent()]}
+        state = {"agents": [Agent(), Agent()], "main": Agent()}
         def create_app(said):
             ids = itertools.count()
             def garbage(): return garbage, ids
             return lambda: said.append(1)
-        web.run_app(create_app(state["agents"][1].said))
+        web.run_app(create_app(state["main"].said))
     """
-    carried(code, lives="app()", keep=["state"], check="app(); assert state['agents'][1].said == [1, 1]")
+    lives = "app(); state['agents'][0].said.append(2)"
+    carried(code, lives=lives, keep=["state"], check="app(); assert state['main'].said == [1, 1]")
+    # A list's items are replaced, so the new code's closure would be left with an orphan.
+    code = code.replace('["main"]', '["agents"][1]')
+    stopped(409, ["`create_app.said`"], code, lives=lives, keep=["state"])
+    carried(code, lives=lives, keep=["state", "create_app.said"], check="app(); assert state['agents'][1].said == [1, 1]")
 
 
 def what_a_decorator_or_a_bound_method_holds_is_carried_or_named():

@@ -350,6 +350,68 @@ const TESTS = {
     await carried(late, { lives, keep: ["app.locals.history"], drop: ["app"], check: "assert.deepEqual(app.locals.history, [1])" });
   },
 
+  async "what only a parameter or `this` holds is carried or named"() {
+    const start = `start() { serve(() => this.store.said) } }`;
+    const store = "class Store { said: number[] = []; }";
+    for (const [name, text] of [
+      ["Agent.this", `class Agent { store = new Store(); ${start} new Agent().start();`],
+      ["Agent.this", `class Agent { constructor(private store: Store) {} ${start} (() => { const it = new Agent(new Store()); it.start() })();`],
+      ["Agent.this", `class Base {} class Agent extends Base { store; constructor() { super(); this.store = new Store() } ${start} new Agent().start();`],
+      ["Agent.this", "const Agent = class { said = []; get() { return this.said } }; serve(Agent.prototype.get.bind(new Agent()));"],
+      ["routes.store", "function routes(store: Store) { return () => store.said } serve(routes(new Store()));"],
+      ["routes.said", "const routes = ({ said }: any): Function => () => said; serve(routes({ said: [] }));"],
+      ["routes.said", "const routes = (said) => ({ get: () => said }).get; serve(routes([]));"],
+    ]) {
+      const [code, lives] = [`import { serve, ask } from "package"; ${store} ${text}`, "ask().push(1)"];
+      const files = { "main.ts": code, "node_modules/package/index.js": "export let ask; export const serve = (it) => { ask = it };" };
+      await stopped(409, [`\`${name}\` is in neither`], files, { lives });
+      assert.deepEqual((await upgrade(files, { lives, is_dry_run: true })).proposal.keep, [name], text);
+      await carried(files, { lives, keep: [name], check: "assert.deepEqual(ask(), [1])" });
+      await carried(files);
+    }
+  },
+
+  async "a parameter or an instance for which a variable answers needs no other name"() {
+    const code = `class Store { said = [] } const state = { main: new Store(), all: [new Store(), new Store()] };
+      function counter(said, turns) { globalThis.say = () => said.push(++turns) }
+      counter(state.main.said, 0);`;
+    const lives = "say(); state.all[0].said.push(5)";
+    assert.equal(await stopped(409, [], code, { lives, keep: ["state"] }), "409 `counter.turns` is in neither `keep` nor `drop`");
+    await carried(code, { lives, keep: ["state", "counter.turns"], check: "say(); assert.deepEqual(state.main.said, [1, 2])" });
+    await stopped(409, ["`counter.said`"], code.replace("main.said", "all[1].said"), { lives, keep: ["state", "counter.turns"] });
+    await stopped(409, ["`counter.said`", "several"], `${code} counter([], 0);`, { lives, keep: ["state"], drop: ["counter.turns"] });
+  },
+
+  async "what the project changes in a library's objects is state"() {
+    const library = `export const hooks = [], byName = {}, tools = new Map(), table = new Set(Array(9000).keys());
+      export default Object.assign(() => {}, { defaults: { headers: {} }, delete() {} });`;
+    const imports = `import client, { hooks, byName, tools, table } from "package"; import * as all from "package";`;
+    for (const [change, path, check] of [
+      ["hooks.push(1)", "hooks", "assert.deepEqual(hooks, [1])"],
+      ["all.tools.set('a', 1)", "all.tools", "assert.equal(tools.get('a'), 1)"],
+      ["byName[String(1)] = 2", "byName", "assert.equal(byName[1], 2)"],
+      ["Object.assign(client.defaults, { tries: 2 })", "client.defaults", "assert.equal(client.defaults.tries, 2)"],
+      ["client.defaults.headers['token'] = 'a'", "client.defaults.headers.token", "assert.equal(client.defaults.headers.token, 'a')"],
+      ["process.env.TOKEN = 'a'", "process.env.TOKEN", "assert.equal(process.env.TOKEN, 'a')"],
+    ]) {
+      const files = (more) => ({ "main.ts": `${imports} function say() { table.has(1); client.delete(); ${change} } ${more}`, "node_modules/package/index.js": library });
+      const [code, lives] = [files(""), "say()"];
+      await carried(code);
+      await carried(files("say();"));
+      await stopped(409, [`\`${path}\``, "neither"], code, { lives });
+      assert.deepEqual((await upgrade(code, { lives, is_dry_run: true })).proposal.keep, [path]);
+      await carried(code, { lives, keep: [path], check });
+    }
+    const found = await upgrade("const name = 'TOKEN';", { lives: "process.env[name] = 'a'", is_dry_run: true });
+    assert.deepEqual([found.proposal.keep, Object.keys(found.proposal.undecided)], [[], ["process.env"]]);
+  },
+
+  async "a file of the project's that is imported as a package is has no second name"() {
+    const paths = JSON.stringify({ compilerOptions: { baseUrl: ".", paths: { "@/*": ["./*"] } } });
+    const files = { "main.ts": `import { state } from "@/store";`, "store.ts": "export const state = { said: [], n: 0 };", "tsconfig.json": paths };
+    await carried(files, { lives: "state.said.push(1); state.n++", keep: ["store.state"], check: "assert.deepEqual(state, { said: [1], n: 1 })" });
+  },
+
   async "a dry run drops no server or client that has been given data in any other way"() {
     const library = "export class Server { listen() {} getConnections() {} } export class Client { makeRequest() {} buildRequest() {} fetchWithTimeout() {} }";
     for (const [kind, store, lives] of [

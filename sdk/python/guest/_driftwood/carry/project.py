@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from . import source, start, unnamed
 from .hidden import CACHE, hides_state, state_in
 from .kinds import BOUND_BUILT_INS, attributes, family_of, is_code, is_leaf, is_scalar, wraps_objects
+from .libraries import is_container, reached_from
 from .source import is_as_written, is_own, module_of, own_namespaces
 from .stateless import is_stateless
 
@@ -57,6 +58,9 @@ class Project:
             (start.of_module(namespace).get(name), it) for _, namespace in self.copies for name, it in namespace.items()
         ]
         self.values = {id(it) for _, it in held}
+        # Those of them that the project has assigned, and not just imported.
+        assigned = [space.get(it) for name, space in self.copies for it in self.sources[name].assigned]
+        self._own = {id(it) for it in assigned if type(it) is not types.ModuleType}
         # The ids of the objects that have been in one variable since the start. That answers for them.
         self.named = {id(it) for first, it in held if type(first) is start.First and start.is_original(first, it)}
 
@@ -134,7 +138,7 @@ class Project:
             if step not in held:
                 return place.name
             first = start.of_code(holder).get(step, start.at(place.first, (not is_key, step)))
-            first = start.in_library(holder, step) if type(holder) is types.ModuleType else first
+            first = start.in_library(holder, step) if first is start.UNKNOWN else first
             place = Place(f"{place.name}.{step}", variable, holder, step, held[step], first)
         return place
 
@@ -231,38 +235,71 @@ class Project:
                     # A table may be too large to have been copied.
                     is_table = name.isupper() and not self.is_unchanged(place.first, value)
                     add(place, is_scalar(value) or is_table and bool(is_as_written(text.initial.get(name), value)))
-        variables |= self._stored_in_libraries()
+        variables |= self._changed_in_libraries(variables)
+        in_place: set[int] = set()
+        for it in variables.values():
+            start.add_in_place(it.first, it.value, in_place)
         # As in `remember = state["notes"].append`.
-        bound = [it for it in variables.values() if type(it.value) in BOUND_BUILT_INS and start.is_original(it.first, it.value)]
-        reach = unnamed.Reach(start.LIBRARY_DEPTH_MAX)
-        reach.add([*constants.values(), *(it.value for it in variables.values() if type(it.value) not in BOUND_BUILT_INS)])
-        for it in [it for it in bound if reach.has(it.value.__self__)]:
-            del variables[it.name]
-        return variables | self._unnamed(reach), constants
+        for it in [it for it in variables.values() if type(it.value) in BOUND_BUILT_INS]:
+            if start.is_original(it.first, it.value) and id(it.value.__self__) in in_place:
+                del variables[it.name]
+        return variables | self._unnamed(variables, constants, in_place), constants
 
-    def _unnamed(self, reach: unnamed.Reach) -> dict[str, Place]:
-        """The state for which no variable answers."""
-        found = {}
+    def _unnamed(self, variables: dict[str, Place], constants: dict[str, Any], in_place: set[int]) -> dict[str, Place]:
+        """The state for which no variable answers. Only what is filled `in_place` is seen by its other holders."""
+        found, reach = {}, unnamed.Reach(start.LIBRARY_DEPTH_MAX)
+        reach.add([*constants.values(), *(it.value for it in variables.values())])
+        named = {(id(it.holder), it.key) for it in map(self.find, variables) if isinstance(it, Place)}
+
+        def is_answered_for(it: unnamed.Spot) -> bool:
+            if it.holder is None:
+                return reach.has(it.value)
+            if (id(it.holder), it.key) in named or id(it.value) in in_place and not self._is_bound_anew(it):
+                return True
+            return type(it.holder) is types.CellType and reach.has(it.function)
+
         for name, spots in self.spots.items():
             for it in filter(self._may_have_changed, spots):
-                if not (it.function and reach.has(it.function) or not self._is_bound_anew(it) and reach.has(it.value)):
+                if not is_answered_for(it):
                     found[name] = _place_of(it)
                     reach.add([it.value])
+                    start.add_in_place(start.of_spot(it), it.value, in_place)
         return found
 
-    def _stored_in_libraries(self) -> dict[str, Place]:
-        """As by `openai.api_key = key`."""
-        found = {}
-        for module, text in self.sources.items():
-            for owner, name in text.attributes:
-                library = self.modules[module].get(owner)
-                is_library = type(library) is types.ModuleType and not any(own_namespaces([library]))
-                place = self.find(dotted(module, owner, name)) if is_library else None
-                if not isinstance(place, Place) or is_code(place.value) or is_stateless(place.value):
+    def _changed_in_libraries(self, variables: dict[str, Place]) -> dict[str, Place]:
+        """As by `openai.api_key = key` or `litellm.callbacks.append(log)`. Each object is named once."""
+        found, met = {}, {id(it.value) for it in variables.values()}
+        for module, namespace in self.modules.items():
+            for path, is_assigned in sorted(self._reached_from(module, namespace).items()):
+                place = self.find(dotted(module, path))
+                if not isinstance(place, Place) or place.variable in variables:
                     continue
-                if id(place.value) not in self.named and not self.is_unchanged(place.first, place.value):
-                    found[place.name] = place
+                if is_code(place.value) or is_stateless(place.value) or not is_scalar(place.value) and (id(place.value) in met or id(place.value) in self._own & self.named):
+                    continue
+                if not start.Comparison(self.named, is_librarys=not is_assigned).is_same(place.first, place.value):
+                    met.add(id(place.value))
+                    # To carry a part of the environment would put the old manifest's in place of the new.
+                    found[place.name] = place._replace(first=start.UNKNOWN) if place.value is os.environ else place
         return found
+
+    def _reached_from(self, module: str, namespace: dict[str, Any]) -> dict[str, bool]:
+        """Paths into libraries, each with whether the project assigns it."""
+        text = self.sources[module]
+        imported = {it.partition(".")[0] for it in text.imported}
+
+        def is_librarys(name: str) -> bool:
+            is_imported = name not in text.assigned and (name in imported or "*" in imported)
+            return is_imported and self.origin(module, name) == (module, name) and id(namespace[name]) not in self._own
+
+        paths = {name: False for name, it in namespace.items() if is_container(it) and not name.startswith("__") and is_librarys(name)}
+        for it in reached_from(namespace):
+            if is_librarys(it.path.partition(".")[0]):
+                paths[it.path] = it.is_assigned or paths.get(it.path, False)
+        for owner, name in text.attributes:
+            library = namespace.get(owner)
+            if type(library) is types.ModuleType and not any(own_namespaces([library])):
+                paths[f"{owner}.{name}"] = True
+        return paths
 
     def _assigned_from_outside(self) -> set[str]:
         """As by `state.count += 1`, where the module may have been imported under another name."""

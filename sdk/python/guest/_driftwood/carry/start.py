@@ -5,13 +5,11 @@ The copy shares scalars and code with the program, and keeps none of its other o
 """
 
 import itertools
-import os
-import re
 import sys
 import types
 from typing import Any, NamedTuple
 
-from . import source, unnamed
+from . import unnamed
 from .hidden import hides_state
 from .kinds import (
     PLAIN,
@@ -28,6 +26,7 @@ from .kinds import (
     wrapped_by,
     wraps_objects,
 )
+from .libraries import held_by, reached_from
 from .source import is_own, own_namespaces
 from .spelling import is_declared
 from .stateless import is_stateless, test_for
@@ -46,7 +45,7 @@ _modules_of_build = 0
 _copies: dict[int, dict[str, Any]] | None = None
 # By id, what the names were bound to in each library's module that the project has a name for.
 _libraries: dict[int, dict[str, Any]] = {}
-# Copies of those of their attributes that the project assigns.
+# Copies of what the project reaches in libraries, by the id of its holder and its name there.
 _stored: dict[tuple[int, str], Any] = {}
 # By `Spot.identity`.
 _unnamed: dict[tuple[str, int], Any] = {}
@@ -72,12 +71,13 @@ class Origin(NamedTuple):
 class First:
     """One object as it was. Without `places`, its inside is unknown."""
 
-    __slots__ = ("type", "address", "places", "rest", "is_shared", "is_variable")
+    __slots__ = ("type", "address", "places", "rest", "length", "is_shared", "is_variable")
 
     def __init__(self, value: object, address: int | None) -> None:
         self.type, self.address = type(value), address
         self.places: dict[Step, Any] | None = None
         self.rest: list[Any] = []
+        self.length = len(value) if type(value) in (dict, list, set) else None  # type: ignore[arg-type]
         self.is_shared = self.is_variable = False
 
 
@@ -202,20 +202,10 @@ def note(is_listening: bool = True) -> None:
         # To share a function would keep it from being collected.
         if spot.identity() not in _unnamed and type(spot.value) is not types.FunctionType:
             _unnamed[spot.identity()] = copier.add_unnamed(spot)
-    assigned = {name for it in namespaces for name in _assigned_attributes(it["__file__"])} if _libraries else set()
-    for library, held in _libraries.items():
-        for name in assigned & held.keys():
+    for _, holder, name, _ in (it for namespace in namespaces for it in reached_from(namespace)):
+        if (id(holder), name) not in _stored and name in (held := held_by(holder)):
             copier = _Copier(has_addresses=True)
-            _stored[library, name] = copier.fill(copier.declare(held[name]), held[name])
-
-
-def _assigned_attributes(path: str) -> set[str]:
-    """To parse would slow every start. One that is missed counts as changed, and one too many costs a copy."""
-    try:
-        with open(os.path.join(source.root, path), "rb") as file:
-            return {it.decode() for it in re.findall(rb"\.(\w+) *[+|]?=(?!=)", file.read())}
-    except OSError:
-        return set()
+            _stored[id(holder), name] = copier.fill(copier.declare(held[name]), held[name])
 
 
 def of_module(namespace: dict[str, Any]) -> dict[str, Any]:
@@ -230,10 +220,10 @@ def of_spot(spot: unnamed.Spot) -> Any:
     return _unnamed.get(spot.identity(), UNKNOWN)
 
 
-def in_library(module: types.ModuleType, name: str) -> Any:
-    """Only what the project assigns, and what cannot change, is known."""
-    value = _libraries.get(id(module), {}).get(name, UNKNOWN)
-    return value if is_leaf(value) else _stored.get((id(module), name), UNKNOWN)
+def in_library(holder: object, name: str) -> Any:
+    """Only what the project reaches, and what cannot change, is known."""
+    value = _libraries.get(id(holder), {}).get(name, UNKNOWN)
+    return _stored.get((id(holder), name), value if is_leaf(value) else UNKNOWN)
 
 
 def at(first: Any, step: Step) -> Any:
@@ -250,10 +240,22 @@ def is_original(first: Any, value: object) -> bool:
     return bool(first == value) if type(first) in (str, bytes, int, frozenset) else repr(first) == repr(value)
 
 
+def add_in_place(first: Any, value: object, found: set[int]) -> None:
+    """The ids of the objects that are still under the keys and attributes where they began."""
+    if type(first) is First and id(value) not in found and is_original(first, value):
+        found.add(id(value))
+        now = members(value)[0] if first.places and is_open(value) else {}
+        for step, it in (first.places or {}).items():
+            add_in_place(it, now.get(step, UNKNOWN), found)
+
+
 class Comparison:
-    def __init__(self, named: set[int]) -> None:
-        """`named` has the ids of the variables' values. Each answers for itself, wherever else it is held."""
-        self._named = named
+    def __init__(self, named: set[int], is_librarys: bool = False) -> None:
+        """`named` has the ids of the variables' values. Each answers for itself, wherever else it is held.
+
+        In what a library has made, that which was not copied is the library's business, as its globals are.
+        """
+        self._named, self._is_librarys = named, is_librarys
         # The objects that have been met, by the ids of their copies.
         self.met: dict[int, Any] = {}
 
@@ -265,7 +267,9 @@ class Comparison:
         if id(first) in self.met:
             return self.met[id(first)] is value
         self.met[id(first)] = value
-        if first.places is None or test_for(first.type) and not is_stateless(value):
+        if first.places is None:
+            return self._is_librarys and first.length == First(value, None).length
+        if test_for(first.type) and not is_stateless(value):
             return False
         places, rest = _members(value) or ({}, [])
         if list(places) != list(first.places) or len(rest) != len(first.rest):
