@@ -26,4 +26,4 @@ The test is `what_is_stored_in_a_library_at_the_start_and_stays_so_is_a_constant
 
 ## What is left
 
-What a library stores in its own globals or closures is not seen. Nor is a change inside a container that a library has made and the project never assigns, as by `litellm.callbacks.append(…)`, or in TypeScript anything on an imported object.
+What a library stores in its own globals or closures is not seen. A change inside a library's container, or on an imported object, [now is](an-upgrade-lost-what-no-variable-held.md).

@@ -1,9 +1,9 @@
 // What the text of one of the project's classes says of its fields, for guest/carry/ to compare with another code's.
 
-import { nodesIn } from "./closures.js";
+import { assigns, nodesIn } from "./closures.js";
 
 /** @typedef {Record<string, any>} Node */
-/** @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: string, type?: string }} Field As in guest/carry/names.js. */
+/** @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: string, type?: string, parameter?: number }} Field As in guest/carry/names.js. */
 
 /** What a class gives its instances, and what it keeps itself. @param {Node?} node @param {string} text Its source, which still has the types. @returns {Node} */
 export function shapeOf(node, text) {
@@ -21,15 +21,20 @@ export function shapeOf(node, text) {
     for (const it of member.static ? [] : nodesIn(member, (it) => !it.type.startsWith("Class"))) {
       if (it.type !== "AssignmentExpression" || it.left.object?.type !== "ThisExpression" || it.left.computed) continue;
       // A parameter stands for its default.
-      const first = member.value?.params?.find((/** @type {Node} */ part) => it.right.name && part.left?.name === it.right.name)?.right ?? it.right;
-      add(it.left.property.name, member.kind !== "constructor" ? {} : startingAs(statements.includes(it) && it.operator === "=" ? first : null));
+      const parameter = member.value?.params?.findIndex((/** @type {Node} */ part) => it.right.name && part.left?.name === it.right.name) ?? -1;
+      const isDefault = parameter >= 0 && !assigns(member.value.body, it.right.name);
+      const first = startingAs(statements.includes(it) && it.operator === "=" ? (isDefault ? member.value.params[parameter].right : it.right) : null);
+      add(it.left.property.name, member.kind !== "constructor" ? {} : isDefault ? { ...first, parameter } : first);
     }
   }
   for (const [name, field] of Object.entries(fields)) field.type = annotationOf(name, text) ?? field.type;
   /** @type {Node[]} */
   const hidden = node.body.body.filter((/** @type {Node} */ it) => it.key?.type === "PrivateIdentifier");
   const hidesState = hidden.some((it) => it.static && it.type === "PropertyDefinition");
-  return { fields, statics, hidesState, hasPrivate: hidden.some((it) => !it.static) };
+  const calls = [...nodesIn(node.body, (it) => !/^Class(Decl|Expr)/.test(it.type))].filter((it) => it.callee?.type === "Super");
+  // The bundler's own constructors pass on `...arguments`, as a class without one does.
+  const counts = calls.map((it) => (it.arguments.at(-1)?.argument?.name === "arguments" ? it.arguments.length - 1 : it.arguments.some((/** @type {Node} */ part) => part.type === "SpreadElement") ? 255 : it.arguments.length));
+  return { fields, statics, passed: Math.max(0, ...counts), hidesState, hasPrivate: hidden.some((it) => !it.static) };
 }
 
 /** @param {Node?} first @returns {Field} */

@@ -53,6 +53,8 @@ export function labelOwnCode(tree, stretches) {
       if (node.async) label(path);
     } else if (module !== undefined && node.type === "CallExpression" && timerOf(node) && !onlySettles(node.arguments[0], settlers)) {
       label(ofCallback(timerOf(node)));
+    } else if (module !== undefined && node.type === "CallExpression" && deferrerOf(node)) {
+      label(ofCallback(deferrerOf(node)));
     } else if (module !== undefined && node.type === "CallExpression" && continuationOf(node)) {
       label(ofCallback(continuationOf(node)), node.callee);
     }
@@ -91,6 +93,13 @@ function timerOf({ callee }) {
   const called = callee.expression?.expressions?.at(-1) ?? callee;
   const isOurs = /^(globalThis|global|self|import_(node_)?timers\d*)$/.test(called.object?.name) && !called.optional;
   return (isOurs ? called.property.name : called.name)?.match(/^(set(?:Timeout|Interval))\d*$/)?.[1];
+}
+
+/** What such a function returns sets timers for the project. @param {Node} call @returns {string | undefined} */
+function deferrerOf({ callee }) {
+  const called = callee.expression?.expressions?.at(-1) ?? callee;
+  const name = called.property?.name === "default" ? called.object.name : (called.property ?? called).name;
+  return callee.optional ? undefined : name?.match(/(debounce|throttle)\d*(_default)?\d*$/i)?.[1].toLowerCase();
 }
 
 /** The bundler makes a function of a module that is loaded on demand. @param {Node[]} parents */

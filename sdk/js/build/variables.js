@@ -96,7 +96,7 @@ async function describe(source, loader, module, path) {
   let text = withLocals(source, tree, offsetOf, module);
   const exported = body.find((/** @type {Node} */ it) => it.type === "ExportDefaultDeclaration")?.declaration;
   // Only an import can name that value.
-  if (module && /^(Array|Object|New|Call)Expression$/.test(exported?.type)) {
+  if (module && exported && !/Function|Class|^(Identifier|Literal)$/.test(exported.type)) {
     entries.push(declaration("default", "__ownDefault", { kind: "const", isLiteral: isLiteral(exported) }));
     text += `\nimport __ownDefault from ${JSON.stringify(`./${basename(path)}`)};`;
   }
@@ -158,7 +158,7 @@ function isLiteral(node) {
  */
 function withLocals(source, tree, offsetOf, module) {
   const insertions = capturedLocals(tree).flatMap(({ name, path, kind, init, at, isParameter, isPassed }) => {
-    const [start, facts] = [offsetOf(at.loc.start), describeVariable(name, isParameter && assigns(at, name) ? "let" : kind, init, new Set(), "", () => ({}))];
+    const [start, facts] = [offsetOf(leftmost(at).loc.start), describeVariable(name, isParameter && assigns(at, name) ? "let" : kind, init, new Set(), "", () => ({}))];
     if (start === undefined || !/^(let|const)$/.test(facts.kind)) return [];
     const declare = isPassed ? "declareLoose" : "declareLocal";
     const call = `__driftwood.isStarting && __driftwood.${declare}(${JSON.stringify(module)}, ${declaration([...path, name].join("."), name, facts)})`;
@@ -172,6 +172,12 @@ function withLocals(source, tree, offsetOf, module) {
   insertions.push(...notesOfInstances(source, tree, offsetOf, module));
   insertions.sort((a, b) => b.offset - a.offset);
   return insertions.reduce((whole, { offset, text }) => whole.slice(0, offset) + text + whole.slice(offset), source);
+}
+
+/** The source map has no position for a parenthesis. @param {Node} node @returns {Node} */
+function leftmost(node) {
+  const first = node.object ?? (node.type === "CallExpression" ? node.callee : undefined) ?? node.left ?? node.test ?? (node.type === "SequenceExpression" ? node.expressions[0] : undefined);
+  return first ? leftmost(first) : node;
 }
 
 /** @param {string} name @param {string} kind @param {Node?} init @param {Set<string>} functions @param {string} source @param {(node: Node) => Node} shape @returns {Node} */

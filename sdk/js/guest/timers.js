@@ -1,5 +1,6 @@
 // Timers as Node.js has them: objects that can be unreferenced, and that also work as numbers.
 
+import { noteTimer } from "./carry/pending.js";
 import { bindContext, currentContext, inContext } from "./context.js";
 import { addDeadline, removeDeadline } from "./deadlines.js";
 import { hold, release } from "./lifetime.js";
@@ -26,7 +27,7 @@ class Timeout {
   /** Node.js counts a timer's delay as `leastMs` at least, which here affects only the order. */
   constructor(callback, args, delayMs, repeats, leastMs = 1) {
     if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
-    this.#callback = () => withTicks(() => callBack(callback, this, ...args));
+    this.#callback = noteTimer(this, () => withTicks(() => callBack(callback, this, ...args)));
     this.#delayMs = delayMs >= 0 && delayMs <= MAX_DELAY_MS ? Math.ceil(delayMs) : 0;
     this.#orderMs = Math.max(this.#delayMs && Math.trunc(delayMs), leastMs);
     this.#repeats = repeats;

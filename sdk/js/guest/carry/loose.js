@@ -1,7 +1,7 @@
 // The state in the start's captured parameters and instances for which no variable answers.
 
 import { isFixed, isInstance, isObject } from "./names.js";
-import { Comparison, First, firstAt, insideOf, isOriginal, looseFirsts, UNKNOWN } from "./start.js";
+import { Comparison, First, firstAt, innerInstances, insideOf, isOriginal, looseFirsts, UNKNOWN } from "./start.js";
 import { isStateless } from "./stateless.js";
 
 /** @import { Names } from "./names.js" */
@@ -11,7 +11,7 @@ import { isStateless } from "./stateless.js";
 export function looseState(names, named, variables) {
   /** @type {Part[][]} */
   const [parameters, instances] = [[], []];
-  for (const it of names.loose) {
+  for (const it of names.loose.filter((it) => !(isInstance(it) && innerInstances.has(it.get())))) {
     const [first, value] = [looseFirsts.has(it.get) ? looseFirsts.get(it.get) : UNKNOWN, it.get()];
     const isMoved = Boolean(it.set) && !isOriginal(first, value);
     const isSame = () => named.has(value) || isFixed(value, new Set()) || new Comparison(names, named).isSame(first, value, true);
@@ -52,7 +52,8 @@ function removeReached(pending, met, wanted) {
     wanted.delete(value);
     if (!isObject(value) || met.has(value) || ArrayBuffer.isView(value)) continue;
     met.add(value);
-    const { places, rest } = isStateless(value) ? { places: new Map(), rest: [] } : insideOf(value);
+    if (isStateless(value)) continue;
+    const { places, rest } = insideOf(value);
     for (const held of [...places.values(), ...rest]) pending.push(held);
   }
 }

@@ -4,7 +4,7 @@
 
 import { isDeclared, isObject, keyOf, words, wordsOf } from "./names.js";
 import { CannotCarry, describe, familyOf, fieldsOf, isView, kindOf, Packer, typeOf, whyNot } from "./packing.js";
-import { insideOf, namedIn, stepOfKey } from "./start.js";
+import { insideOf, namedIn, stepOfKey, wasShared } from "./start.js";
 
 /** @import { Shared } from "./answers.js" */
 /** @import { Names, Place } from "./names.js" */
@@ -149,10 +149,10 @@ export class Matching {
     else this.#pair(it);
   }
 
-  /** The program has put another object in this place. Whoever else held the first one keeps that. @param {Match} it */
+  /** The program has put another object in this place. Whoever else holds the first one, in either code, keeps that. @param {Match} it */
   #matchMoved(it) {
     if (this.owns[indexOf(it.packed)]) return;
-    const isHeld = it.isHeld || it.origin.isShared || this.#taken.has(it.own) || this.#editedConstants.has(it.own) || !Object.isExtensible(it.own);
+    const isHeld = it.isHeld || it.origin.isShared || wasShared(it.own) || this.#taken.has(it.own) || this.#editedConstants.has(it.own) || !Object.isExtensible(it.own);
     if (isHeld) this.#matchMembers({ ...it, isHeld });
     else this.#pair(it);
   }

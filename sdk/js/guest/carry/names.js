@@ -1,11 +1,11 @@
 // The project's top-level names and the locals of its start, as build/variables.js has each file declare them.
 
 /**
- * @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: "Map" | "Set", type?: string }} Field
- *   `written` is its first value as JSON, if the text has all of that.
+ * @typedef {{ isThereAtOnce?: boolean, written?: string, empty?: "Map" | "Set", type?: string, parameter?: number }} Field
+ *   `written` is its first value as JSON, if the text has all of that. That may be the default of the `parameter` in this position.
  * @typedef {{ facts: string, get(): any, set?(value: unknown): void, root?(): any }} Declaration
  * @typedef {{ name: string, kind: "code" | "module" | "const" | "let", isMade?: boolean, isLiteral?: boolean, isEnum?: boolean, isData?: boolean, written?: string, get(): any, set?(value: unknown): void,
- *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, hidesState?: boolean, isGlobal?: boolean, isLoose?: boolean, inLibrary?: "assigns" | "stores" | "calls", root?(): any }} Name
+ *   fields?: Record<string, Field>, statics?: Record<string, Field>, hasPrivate?: boolean, passed?: number, hidesState?: boolean, isGlobal?: boolean, isLoose?: boolean, inLibrary?: "assigns" | "stores" | "calls", root?(): any }} Name
  *   See build/libraries.js for the last two.
  * @typedef {{ name: string, variable: string, value: any, set?(value: unknown): void }} Place
  */
@@ -87,6 +87,7 @@ const LOOSE_MAX = 200;
 const loose = new Map();
 let isListening = false;
 
+/** @type {() => void} */
 export const noteListening = () => void (isListening = true);
 
 /** @param {string} module @param {Declaration} declaration @returns {void} */
@@ -217,10 +218,10 @@ export class Names {
   }
 }
 
-/** Whether nothing in it can change. @param {unknown} value @param {Set<unknown>} seen @returns {boolean} */
-export function isFixed(value, seen) {
-  if (!isObject(value) || value instanceof RegExp || value instanceof URL || seen.has(value)) return true;
+/** Whether nothing in it can change. @param {unknown} value @param {Set<unknown>} seen @param {boolean} trustsUrls @returns {boolean} */
+export function isFixed(value, seen, trustsUrls = true) {
+  if (!isObject(value) || value instanceof RegExp || (trustsUrls && value instanceof URL) || seen.has(value)) return true;
   const isPlain = [Object.prototype, Array.prototype, null].includes(Object.getPrototypeOf(value));
   // No getter may run, since the program has not asked for it.
-  return isPlain && Object.isFrozen(value) && Object.values(Object.getOwnPropertyDescriptors(value)).every((it) => "value" in it && isFixed(it.value, seen.add(value)));
+  return isPlain && Object.isFrozen(value) && Object.values(Object.getOwnPropertyDescriptors(value)).every((it) => "value" in it && isFixed(it.value, seen.add(value), trustsUrls));
 }

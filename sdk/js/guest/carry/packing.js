@@ -63,10 +63,14 @@ function kindFor(prototype, names) {
 export function fieldsOf(prototype, names) {
   /** @type {Record<string, Field>} */
   let fields;
+  // How many arguments a subclass gives its base, in place of defaults.
+  let passed = 0;
   for (; prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype)) {
     const own = names.code.get(prototype?.constructor);
     if (!own?.fields || own.hasPrivate || own.get().prototype !== prototype) return undefined;
-    fields = Object.assign(Object.create(null), own.fields, fields);
+    const given = Object.entries(own.fields).filter(([, it]) => it.parameter < passed).map(([name, { type }]) => [name, { isThereAtOnce: true, type }]);
+    fields = Object.assign(Object.create(null), own.fields, Object.fromEntries(given), fields);
+    passed = Math.max(passed, own.passed);
   }
   return fields;
 }

@@ -61,7 +61,7 @@ export class Parts {
         variables.push(...this.#changedOn(name, value));
       } else if (kind !== "module") {
         const part = this.of({ name, variable: name, value });
-        const cannotChange = kind === "const" && !isMade && isFixed(value, new Set()) && !(value instanceof URL && part.first !== UNKNOWN);
+        const cannotChange = kind === "const" && !isMade && isFixed(value, new Set(), part.first === UNKNOWN);
         const isTooLarge = part.first instanceof First && part.first.isCut;
         const isConstant = cannotChange || (kind === "const" && !isObject(value) && typeof value !== "function") || this.#isSame(part, Boolean(isLiteral)) || (isTooLarge && isAsWritten(name, written, value));
         (isConstant && !isStateless(value) ? constants : variables).push(part);
@@ -146,7 +146,7 @@ export class Parts {
     const held = Array.isArray(value) || value instanceof Set ? [...value] : [value];
     if (held.length > 0 && held.every((it) => this.#isResource(it))) return void lists.drop.push(path);
     // To carry it would put the old manifest's in place of the new.
-    if (value === process.env) return void (lists.undecided[path] = "is the environment, which comes from the new manifest");
+    if (isObject(value) && value === globalThis.process?.env) return void (lists.undecided[path] = "is the environment, which comes from the new manifest");
     const why = whyNot(value, this.#names);
     if (!why) return void lists.keep.push(path);
     /** @type {Lists} */

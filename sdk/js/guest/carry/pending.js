@@ -33,13 +33,36 @@ Object.assign(__driftwood, {
     return promise;
   },
   end: (/** @type {string} */ label) => running.set(label, running.get(label) - 1),
-  /** @param {string} label @param {{ isPending?: boolean }} timer */
+  /** @param {string} label @param {any} timer Or a function that sets timers, such as a debounced one. */
   timer(label, timer) {
+    if (typeof timer === "function") return new Proxy(timer, { apply: (...call) => deferAs(label, () => Reflect.apply(...call)) });
     if (timers.size >= timersMax) forgetEndedTimers();
     timers.set(timer, label);
     return timer;
   },
 });
+
+/** The label of the timers that a library sets just now. @type {string | undefined} */
+let deferringAs;
+
+/** @param {string} label @param {() => unknown} run */
+function deferAs(label, run) {
+  const outer = deferringAs;
+  deferringAs = label;
+  try {
+    return run();
+  } finally {
+    deferringAs = outer;
+  }
+}
+
+/** Returns what the new timer is to run. That may set the next one. @param {{ isPending?: boolean }} timer @param {() => unknown} run */
+export function noteTimer(timer, run) {
+  const label = deferringAs;
+  if (label === undefined) return run;
+  __driftwood.timer(label, timer);
+  return () => deferAs(label, run);
+}
 
 function forgetEndedTimers() {
   for (const timer of timers.keys()) if (!timer?.isPending) timers.delete(timer);

@@ -52,6 +52,8 @@ export class First {
 let firsts;
 /** Those of `Names.loose`, by their getters. @type {Map<unknown, unknown>} */
 export const looseFirsts = new Map();
+/** Those that began as parts of something else, which answers for them. Once it has let one go, that may be garbage. */
+export const innerInstances = new WeakSet();
 /** Imported data may be too large to copy, but the engine writes JSON quickly. @type {Map<string, string | undefined>} */
 const texts = new Map();
 /** @type {WeakMap<object, First>} */
@@ -110,7 +112,7 @@ export function storedOnFunction(value) {
   return all.filter(([key]) => words.assigned.has(key) || !key.startsWith("_"));
 }
 
-/** @param {First} first @param {any} value @param {{ members: number, isCut?: boolean }} left @param {number} depth */
+/** @param {First} first @param {any} value @param {{ members: number, isCut?: boolean, metAgain?: Set<unknown> }} left @param {number} depth */
 function fill(first, value, left, depth) {
   try {
     noteKeys(value);
@@ -125,6 +127,7 @@ function fill(first, value, left, depth) {
     /** @param {any} held */
     const copy = (held) => {
       if (!isObject(held)) return held;
+      if (copies.has(held)) left.metAgain?.add(held);
       if (copies.has(held)) return Object.assign(copies.get(held), { isShared: true });
       const inner = Object.assign(new First(held), { isLiteral: first.isLiteral });
       copies.set(held, inner);
@@ -166,15 +169,26 @@ __driftwood.noteStart = (how) => {
     fill(copies.get(value), value, left, 0);
     copies.get(value).isCut = left.isCut;
   }
-  const left = { members: LOOSE_MEMBERS_MAX };
-  for (const it of names.loose) {
+  noteLoose(names);
+};
+
+/** @param {Names} names */
+function noteLoose(names) {
+  const left = { members: LOOSE_MEMBERS_MAX, metAgain: new Set() };
+  for (const it of names.loose.toSorted((a, b) => Number(isInstance(a)) - Number(isInstance(b)))) {
     const value = it.get();
-    if (copies.has(value)) copies.get(value).isShared ||= !isInstance(it);
-    else if (isObject(value)) fill(copies.set(value, new First(value)).get(value), value, left, 0);
+    if (copies.has(value)) {
+      if (isInstance(it)) innerInstances.add(value);
+      else copies.get(value).isShared = true;
+    } else if (isObject(value)) {
+      left.metAgain.clear();
+      fill(copies.set(value, new First(value)).get(value), value, left, 0);
+      for (const inner of left.metAgain) if (inner !== value) innerInstances.add(inner);
+    }
     looseFirsts.set(it.get, isObject(value) ? copies.get(value) : value);
     if (names.all.get(it.name) === it) firsts.set(it.name, looseFirsts.get(it.get));
   }
-};
+}
 
 /** For one that came after the start, its literal tells. @param {string} name @param {string} [written] @returns {unknown} */
 export function firstOf(name, written) {
@@ -203,6 +217,9 @@ function jsonOf(value) {
 
 /** @param {Names} names */
 export const namedIn = (names) => new Set([...names.all.values()].filter((it) => !it.inLibrary && !it.isLoose && isObject(it.get()) && isOriginal(firstOf(it.name), it.get())).map((it) => it.get()));
+
+/** Whether it had several holders at the start. @param {object} value */
+export const wasShared = (value) => Boolean(copies.get(value)?.isShared);
 
 /** @type {(first: unknown, step: string) => unknown} */
 export const firstAt = (first, step) => (first instanceof First && first.places?.has(step) ? first.places.get(step) : UNKNOWN);

@@ -679,6 +679,32 @@ def what_a_decorator_or_a_bound_method_holds_is_carried_or_named():
         carried(code, drop=[name])
 
 
+def a_constant_that_the_new_code_begins_a_variable_with_stays_as_it_is():
+    old = "BASIC = {'limit': 5}\nplan = None"
+    lives, check = "global plan; plan = {'limit': 99}", "assert (plan, BASIC) == ({'limit': 99}, {'limit': 5})"
+    carried(old, old.replace("None", "BASIC"), lives=lives, keep=["plan"], check=check)
+
+
+def a_field_that_becomes_a_property_or_has_no_sure_first_value_refuses():
+    def code(fields, more=""):
+        return f"from dataclasses import *\n{fields}\n{more}\nkept = []"
+
+    plain = "class A:\n  def __init__(self, n=50): self.n = n"
+    guest = "class Guest(A):\n  def __init__(self): super().__init__(1)"
+    options = {"lives": "kept.append(Guest())", "keep": ["kept"]}
+    hidden = "class A:\n  def __init__(self, n=50): self._n = 0; self.n = n\n  n = property(lambda it: it._n, lambda it, n: vars(it).update(_n=n))"
+    stopped(409, ["`n`", "property"], code(plain, guest), code(hidden, guest), **options)
+    carried(code(hidden, guest), check="assert kept[0].n == 1", **options)
+    pays = plain.replace("50):", "50, may_pay=True): self.may_pay = may_pay;")
+    carried(code(plain, guest), code(pays, guest), check="assert kept[0].may_pay", **options)
+    for passed in ("1, may_pay=False", "1, False", "*[1, False]"):
+        stopped(409, ["`may_pay`"], code(plain, guest), code(pays, guest.replace("(1)", f"({passed})")), **options)
+    stopped(409, ["`may_pay`"], code(plain, guest), code(pays.replace("True):", "None): may_pay = may_pay or [];"), guest), **options)
+    declared = "@dataclass\nclass Guest:\n  n: int = 1"
+    computed = declared + "\n  total: int = field(init=False, default=0)\n  def __post_init__(self): self.total = 2 * self.n"
+    stopped(409, ["`total`"], code(declared), code(computed), **options)
+
+
 def open_files_are_flushed_and_an_open_transaction_makes_it_wait():
     with tempfile.TemporaryDirectory() as folder:
         code = f"import sqlite3\nlog, db = open('{folder}/log', 'a'), sqlite3.connect('{folder}/db')"

@@ -30,6 +30,9 @@ EDITS += ["add required field", "retype field", "retype key", "rename class", "c
 class Program:
     """Every name and every value is unique, so a rename is a replacement of a word."""
 
+    # The generated code takes the place of `__main__`, and this is no class of that.
+    __module__ = "generator"
+
     def __init__(self, rng):
         self.rng, self.count, self.retyped, self.renamed = rng, 1000, [], {}
         self.enums = {self.name("E"): [rng.choice(["Enum", "IntEnum", "Flag"]), self.names("M")] for _ in range(2)}

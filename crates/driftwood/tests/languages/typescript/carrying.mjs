@@ -22,11 +22,17 @@ import { createRequire } from "node:module";
 globalThis.__driftwood = { carry: (it) => it, require: createRequire(import.meta.url) };
 const { give } = await import("${sdk}/guest/carry/giving.js");
 const { take } = await import("${sdk}/guest/carry/taking.js");
-globalThis.noteSocket = (await import("${sdk}/guest/carry/pending.js")).noteSocket;
+const { noteSocket, noteTimer } = await import("${sdk}/guest/carry/pending.js");
+globalThis.noteSocket = noteSocket;
 globalThis.assert = (await import("node:assert/strict")).default;
 const [side, plan] = process.argv.slice(2);
 // The SDK's timers say whether they are pending.
 Object.defineProperty(Object.getPrototypeOf(setTimeout(() => {})), "isPending", { get() { return !this._destroyed } });
+const setNodesTimeout = setTimeout;
+globalThis.setTimeout = (callback, ...rest) => {
+  const timer = setNodesTimeout(() => run(), ...rest), run = noteTimer(timer, callback);
+  return timer;
+};
 await import("./bundle.mjs");
 __driftwood.noteStart();
 __driftwood.isStarting = false;
@@ -378,8 +384,44 @@ const TESTS = {
     const lives = "say(); state.all[0].said.push(5)";
     assert.equal(await stopped(409, [], code, { lives, keep: ["state"] }), "409 `counter.turns` is in neither `keep` nor `drop`");
     await carried(code, { lives, keep: ["state", "counter.turns"], check: "say(); assert.deepEqual(state.main.said, [1, 2])" });
+    await carried(code, { lives: "state.all[0].said.push(5); state.all.shift()", keep: ["state"] });
     await stopped(409, ["`counter.said`"], code.replace("main.said", "all[1].said"), { lives, keep: ["state", "counter.turns"] });
     await stopped(409, ["`counter.said`", "several"], `${code} counter([], 0);`, { lives, keep: ["state"], drop: ["counter.turns"] });
+  },
+
+  async "a constant that the new code begins a variable with stays as it is"() {
+    const old = "const BASIC = { limit: 5 }; let plan = null;";
+    const check = "assert.deepEqual([plan, BASIC], [{ limit: 99 }, { limit: 5 }])";
+    await carried(old, { next: old.replace("null", "BASIC"), lives: "plan = { limit: 99 }", keep: ["plan"], check });
+  },
+
+  async "any default export is a variable, and so is a URL in a frozen object"() {
+    for (const value of ["await Promise.resolve([])", "globalThis.nothing ?? []"]) {
+      const files = { "main.ts": `import said from "./store";`, "store.ts": `export default ${value};` };
+      await stopped(409, ["`store.default`"], files, { lives: "said.push(1)" });
+      await carried(files, { lives: "said.push(1)", keep: ["store.default"], check: "assert.deepEqual(said, [1])" });
+    }
+    const code = "const settings = Object.freeze({ next: new URL('http://a/') });";
+    await carried(code);
+    await stopped(409, ["`settings`"], code, { lives: "settings.next.search = 'page=2'" });
+  },
+
+  async "a new field gets no default that a subclass or its constructor replaces"() {
+    const old = "class A { constructor(public n = 5) {} } class Guest extends A { constructor() { super(1) } } const kept = [];";
+    const [next, options] = [old.replace("n = 5", "n = 5, public mayPay = true"), { lives: "kept.push(new Guest())", keep: ["kept"] }];
+    await carried(old, { ...options, next, check: "assert.equal(kept[0].mayPay, true)" });
+    await stopped(409, ["`mayPay`"], old, { ...options, next: next.replace("super(1)", "super(1, false)") });
+    await stopped(409, ["`tags`"], old, { ...options, next: old.replace("5) {}", "5, tags = null) { tags ??= []; this.tags = tags }") });
+  },
+
+  async "a debounced function makes it wait, also once its library has set the next timer"() {
+    const library = "export default (run, ms) => Object.assign(() => void setTimeout(() => (globalThis.hasFired(), setTimeout(run, ms))), { ms });";
+    const files = { "main.ts": `import debounce from "debounce"; function save() {} const saveSoon = debounce(save, 600_000);`, "node_modules/debounce/index.js": library };
+    await carried(files, { check: "assert.equal(saveSoon.ms, 600_000)" });
+    for (const lives of ["saveSoon()", "saveSoon(); return new Promise((it) => (globalThis.hasFired = it))"]) {
+      await stopped(503, ["`save`"], files, { lives });
+      await carried(files, { lives, restart: ["save"] });
+    }
   },
 
   async "what the project changes in a library's objects is state"() {
@@ -442,6 +484,12 @@ const TESTS = {
   async "no key moves between items that have the same scalars"() {
     const [one, other] = ["{ role: 'user', rights: [] }", "{ role: 'user' }"];
     await stopped(409, ["`users[0].rights`"], `const users = [${one}, ${other}];`, { next: `const users = [${other}, ${one}];`, lives: "users.push(1)", keep: ["users"] });
+  },
+
+  async "expected failure: an object literal that only a library holds is named"() {
+    const main = `import { serve, ask } from "package"; serve({ said: [], fetch() { this.said.push(1) } });`;
+    const files = { "main.ts": main, "node_modules/package/index.js": "export let ask; export const serve = (it) => { ask = it };" };
+    assert.equal(await upgrade(files, { lives: "ask.fetch()" }), "it was carried", "a known issue has been fixed");
   },
 
   async "expected failure: what a library keeps in its own globals is named"() {

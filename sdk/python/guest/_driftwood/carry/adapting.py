@@ -79,5 +79,13 @@ def adapt(cls: type, instances: list[Any], shape: Shape) -> None:
                 raise CannotCarry(f"{holds} with `{name}` as an extra, which is a field in the code that takes it")
             if make_first := new[name].make_first:
                 set_field(instance, name, make_first())
-            elif not hasattr(instance, name):
+            elif new[name].is_computed or not hasattr(instance, name):
                 raise CannotCarry(f"{holds} without `{name}`, which has no default")
+    for name in [it for it in old if isinstance(getattr(cls, it, None), property)]:
+        if not all(_still_reads(it, name) for it in instances):
+            raise CannotCarry(f"{holds} with `{name}`, which is a property that reads something else in the code that takes it")
+
+
+def _still_reads(instance: object, name: str) -> bool:
+    stored = attributes(instance)
+    return name not in stored or (read := getattr(instance, name)) is stored[name] or are_equal(stored[name], read)

@@ -23,6 +23,8 @@ class Field(NamedTuple):
     # Makes what `hint` stands for.
     expected: Callable[[], Any] | None
     make_first: Callable[[], Any] | None
+    # A constructor overwrites whatever default its class has.
+    is_computed: bool = False
 
 
 def fields_of(cls: Any) -> dict[str, Field]:
@@ -32,25 +34,36 @@ def fields_of(cls: Any) -> dict[str, Field]:
 @functools.cache
 def _fields_of(cls: type) -> dict[str, Field]:
     fields: dict[str, Field] = {}
-    for base in reversed(cls.__mro__):
+    for at, base in reversed(list(enumerate(cls.__mro__))):
         module = sys.modules.get(base.__module__)
         # Pydantic's own bases have long files, and no fields.
         if module and not base.__module__.startswith(("pydantic.", "typing", "abc", "builtins")):
-            for name, written in _written(module, base).items():
+            for name, written in _written(base).items():
+                if written.parameter and any(_passed_by(it) & {*written.parameter, "*"} for it in cls.__mro__[:at]):
+                    written = written._replace(first=None)
                 field, earlier = _field(written, vars(module)), fields.get(name)
                 if field and (field.is_there_at_once or not earlier):
                     fields[name] = field
     for name, make_first in _declared(cls).items():
         earlier = fields.get(name) or Field(True, True, None, None, None)
-        fields[name] = earlier._replace(is_there_at_once=True, make_first=make_first or earlier.make_first)
+        make_first = earlier.make_first if earlier.is_computed else make_first or earlier.make_first
+        fields[name] = earlier._replace(is_there_at_once=True, make_first=make_first)
     return fields
 
 
-def _written(module: types.ModuleType, cls: type) -> dict[str, source.Written]:
+def _source_of(cls: type) -> source.Source | None:
     try:
-        return source.read(vars(module)["__file__"]).fields.get(cls.__qualname__.replace(".<locals>", ""), {})
+        return source.read(vars(sys.modules[cls.__module__])["__file__"])
     except (KeyError, OSError, SyntaxError, TypeError, ValueError):
-        return {}
+        return None
+
+
+def _written(cls: type) -> dict[str, source.Written]:
+    return text.fields.get(cls.__qualname__.replace(".<locals>", ""), {}) if (text := _source_of(cls)) else {}
+
+
+def _passed_by(cls: type) -> set[int | str]:
+    return text.passed.get(cls.__qualname__.replace(".<locals>", ""), set()) if (text := _source_of(cls)) else set()
 
 
 def _field(written: source.Written, namespace: dict[str, Any]) -> Field | None:
@@ -63,7 +76,7 @@ def _field(written: source.Written, namespace: dict[str, Any]) -> Field | None:
         expected = functools.partial(_evaluate, hint, namespace)
     elif make_first and (first := make_first()) is not None:
         hint, expected = type_name(type(first)), functools.partial(type, first)
-    return Field(written.is_there_at_once, written.is_sure, hint, expected, make_first)
+    return Field(written.is_there_at_once, written.is_sure, hint, expected, make_first, written.is_set_by_constructor and written.is_sure)
 
 
 def _evaluate(hint: str, namespace: dict[str, Any]) -> Any:

@@ -135,13 +135,14 @@ class Pouring:
             yield it.variable, functools.partial(self.match, it)
 
     def _match_moved(self, it: Match) -> None:
-        """The program has put another object in this place. Whoever else held the first one keeps that."""
+        """The program has put another object in this place. Whoever else holds the first one, in either code, keeps that."""
         if id(it.carried) in self._pairs or not is_open(it.own):
             return
         if (
             it.is_held
             or it.origin
             and it.origin.is_shared
+            or id(it.own) in start.shared
             or id(it.own) in self._taken
             or id(it.own) in self._edited_constants
         ):

@@ -11,7 +11,15 @@ from typing import Any, NamedTuple
 
 from . import source, start, unnamed
 from .hidden import CACHE, hides_state, state_in
-from .kinds import BOUND_BUILT_INS, attributes, family_of, is_code, is_leaf, is_scalar, wraps_objects
+from .kinds import (
+    BOUND_BUILT_INS,
+    attributes,
+    family_of,
+    is_code,
+    is_leaf,
+    is_scalar,
+    wraps_objects,
+)
 from .libraries import is_container, reached_from
 from .source import is_as_written, is_own, module_of, own_namespaces
 from .stateless import is_stateless

@@ -22,6 +22,9 @@ class Written(NamedTuple):
     is_sure: bool = False
     annotation: ast.expr | None = None
     first: ast.expr | None = None
+    # The position and the name of the parameter whose default `first` is.
+    parameter: tuple[int, str] | None = None
+    is_set_by_constructor: bool = False
 
 
 class Source:
@@ -50,6 +53,8 @@ class Source:
         self.loops: list[tuple[int, int]] = []
         # By class and name.
         self.fields: dict[str, dict[str, Written]] = {}
+        # By class, the positions and names of what its constructor may pass to a base's. With `*`, it may be any.
+        self.passed: dict[str, set[int | str]] = {}
         self._read(ast.parse(text, path).body, (), False)
 
     def _read(self, body: Iterable[ast.AST], scope: tuple[ast.AST, ...], repeats: bool) -> None:
@@ -60,6 +65,8 @@ class Source:
                 if isinstance(node, FUNCTIONS):
                     self.functions[line, node.name] = ".".join([*path, node.name])
                     self.defaults[line, node.name] = [*node.args.defaults, *filter(None, node.args.kw_defaults)]
+                    if node.name == "__init__":
+                        self.passed[".".join(path)] = set(_passed_on(node))
                 if not scope:
                     self.defined.add(node.name)
                 self._read(node.body, (*scope, node), False)
@@ -112,7 +119,8 @@ class Source:
         if earlier.is_there_at_once and written.is_there_at_once:
             is_declared = earlier.annotation and earlier.is_sure and not earlier.first
             first = written.first if is_declared else None
-            fields[name] = Written(True, earlier.is_sure, earlier.annotation or written.annotation, first)
+            annotation, is_set = earlier.annotation or written.annotation, earlier.is_set_by_constructor or written.is_set_by_constructor
+            fields[name] = Written(True, earlier.is_sure, annotation, first, written.parameter, is_set)
         elif not earlier.is_there_at_once:
             fields[name] = written
 
@@ -122,12 +130,23 @@ def _set_by(constructor: ast.FunctionDef | ast.AsyncFunctionDef, node: ast.AST, 
     annotation, arguments = getattr(node, "annotation", None), constructor.args
     positional = [*arguments.posonlyargs, *arguments.args]
     defaults = [*[None] * (len(positional) - len(arguments.defaults)), *arguments.defaults, *arguments.kw_defaults]
-    for parameter, default in zip([*positional, *arguments.kwonlyargs], defaults, strict=True):
+    given_by = None
+    for at, (parameter, default) in enumerate(zip([*positional, *arguments.kwonlyargs], defaults, strict=True)):
         if isinstance(value, ast.Name) and value.id == parameter.arg:
-            annotation, value = annotation or parameter.annotation, default
+            stores = (it.id for it in ast.walk(constructor) if type(it) is ast.Name and type(it.ctx) is ast.Store)
+            annotation, value = annotation or parameter.annotation, None if parameter.arg in stores else default
+            given_by = at, parameter.arg
             break
     is_sure = node in constructor.body
-    return Written(True, is_sure, annotation, value if is_sure else None)
+    return Written(True, is_sure, annotation, value if is_sure else None, given_by, True)
+
+
+def _passed_on(constructor: ast.AST) -> Iterator[int | str]:
+    for call in ast.walk(constructor):
+        if type(call) is ast.Call and type(call.func) is ast.Attribute and call.func.attr == "__init__":
+            # `super()` gives `self` by itself.
+            yield from range(len(call.args) + (type(call.func.value) is ast.Call))
+            yield from [it.arg or "*" for it in call.keywords] + ["*" for it in call.args if type(it) is ast.Starred]
 
 
 def _value_of(target: ast.AST, node: ast.AST) -> ast.expr | None:

@@ -50,6 +50,8 @@ _stored: dict[tuple[int, str], Any] = {}
 # By `Spot.identity`.
 _unnamed: dict[tuple[str, int], Any] = {}
 _has_listened = False
+# The addresses of the objects that had several holders.
+shared: set[int | None] = set()
 
 
 class Origin(NamedTuple):
@@ -128,6 +130,9 @@ class _Copier:
         self._library_objects_left = LIBRARY_OBJECTS_MAX
         return self._copy(spot.value, 0, 0)
 
+    def shared(self) -> list[int | None]:
+        return [it.address for it in self._made.values() if it.is_shared]
+
     def _copy(self, value: object, depth: int, library_depth: int) -> Any:
         if is_leaf(value):
             return value
@@ -202,6 +207,7 @@ def note(is_listening: bool = True) -> None:
         # To share a function would keep it from being collected.
         if spot.identity() not in _unnamed and type(spot.value) is not types.FunctionType:
             _unnamed[spot.identity()] = copier.add_unnamed(spot)
+    shared.update(copier.shared())
     for _, holder, name, _ in (it for namespace in namespaces for it in reached_from(namespace)):
         if (id(holder), name) not in _stored and name in (held := held_by(holder)):
             copier = _Copier(has_addresses=True)
