@@ -442,7 +442,14 @@ def judge(r, logs=None):
                     f"{key}: alarm {x['id']} {'is late' if fires else 'has not fired'} {story(at, fired)}",
                 )
         ticks = [x["wall"] // 1000 for x in log if x["id"] == "cron/fire"]
-        if len({(t // 60, t % 60 // 7) for t in ticks}) < len(ticks):
+        times = [t - t % 60 % 7 for t in ticks]
+        for i in range(1, len(times) - 1):
+            # A firing that was journaled just as a fault began reaches its handler afterwards, beside the one that was missed.
+            due = min(times[i - 1] + 7, times[i - 1] // 60 * 60 + 60)
+            is_cut = any(abs(f["from"] - due) < 1 for f in r["faults"])
+            if times[i] == times[i + 1] and due < times[i] and is_cut:
+                times[i] = due
+        if len(set(times)) < len(times):
             broken("42", f"{key}: a schedule fired twice for one time: {ticks}")
 
     # Sockets.

@@ -230,6 +230,8 @@ class Resuming:
         )
         if self.lost_at:
             self.longest_away = max(self.longest_away, time.time() - self.lost_at)
+        if self.is_new and self.first_open:  # An `open` that is older than the window begins no connection.
+            self.longest_away = max(self.longest_away, heard - self.first_open)
         self.first_open = self.first_open or heard
         self.say(
             type="open",
