@@ -122,8 +122,8 @@ class _Copier:
         return first
 
     def add_unnamed(self, spot: unnamed.Spot) -> Any:
-        """An instance is no further holder of itself."""
         if spot.holder is None and id(spot.value) in self._made:
+            unnamed.forget(spot.value)
             return self._made[id(spot.value)]
         self._unnamed_left -= not is_leaf(spot.value)
         self._members_left = MEMBERS_MAX if self._unnamed_left >= 0 else 0

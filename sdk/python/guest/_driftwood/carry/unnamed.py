@@ -61,7 +61,14 @@ def _is_own(cls: type) -> bool:
 
 
 def _holding(value: object) -> Callable[[], Any]:
-    return lambda: value
+    """For an object with slots, which has no weak references."""
+    alone = object()
+    return lambda: value if sys.getrefcount(value) > sys.getrefcount(alone) else None
+
+
+def forget(part: object) -> None:
+    """What began as a part of something else is left to that."""
+    _made.pop(id(part), None)
 
 
 def spots() -> Iterator[Spot]:
