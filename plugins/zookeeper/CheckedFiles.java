@@ -11,6 +11,7 @@ import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -34,6 +35,7 @@ import org.apache.zookeeper.txn.TxnHeader;
  */
 public class CheckedFiles extends FileTxnSnapLog {
     static final int DAMAGED = 65;
+    private static final int SNAPSHOTS_KEPT = 3;
 
     /** Where the files were cut off, until a snapshot has been taken of what was left. */
     private volatile Long truncatedTo;
@@ -163,6 +165,26 @@ public class CheckedFiles extends FileTxnSnapLog {
             File snapshot = super.save(tree, sessions, sync || replaces || truncatedTo != null);
             truncatedTo = null;
             return snapshot;
+        }
+    }
+
+    /**
+     * Deletes the files that the newest few snapshots have replaced. ZooKeeper does so once an hour, in which a
+     * busy server writes a hundred snapshots.
+     */
+    public void purge() {
+        synchronized (snapshots) {
+            try {
+                List<File> kept = findNValidSnapshots(SNAPSHOTS_KEPT);
+                if (kept.size() == SNAPSHOTS_KEPT) {
+                    // They are written without a sync, and the logs that lead to this one are about to go.
+                    sync(kept.get(SNAPSHOTS_KEPT - 1));
+                    sync(getSnapDir());
+                    PurgeTxnLog.purge(getSnapDir().getParentFile(), getSnapDir().getParentFile(), SNAPSHOTS_KEPT);
+                }
+            } catch (IOException error) {
+                System.err.println("warning: cannot delete old snapshots and logs for now: " + error);
+            }
         }
     }
 

@@ -13,6 +13,8 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.FairFollower;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.PeerPorts;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -109,6 +111,11 @@ public final class MetadataServer extends QuorumPeerMain {
             }
 
             @Override
+            protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
+                return FairFollower.of(this, files, getZkDb());
+            }
+
+            @Override
             protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
                 return new OneEpochServer(files, this, getZkDb()).getLeader();
             }
@@ -195,6 +202,10 @@ public final class MetadataServer extends QuorumPeerMain {
             File snapshot = super.save(tree, sessions, sync);
             if (sync && snapshot != null) {
                 noteSynced(zxid);
+            }
+            // One that is taken during an election may hold writes that will be dropped, and must displace none.
+            if (snapshot != null && peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
+                purge();
             }
             return snapshot;
         }

@@ -41,6 +41,7 @@ mod served;
 pub mod simulated;
 mod start_tls;
 mod warm_up;
+mod window;
 mod writer;
 mod zookeeper;
 

@@ -21,6 +21,7 @@
 //! The bookies of named ledgers have a tree like this under `/named`, but for the ledgers, of which
 //! there are too many for one list. `named/index.rs` shows where those are.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -29,13 +30,14 @@ use driftwood_tls::Credentials;
 use driftwood_zookeeper::Session;
 use futures::future::try_join_all;
 use futures::try_join;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use zookeeper_client::{
     Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiReadResult, MultiWriteError,
     MultiWriteResult, Stat,
 };
 
 use crate::named::index;
+use crate::window::Window;
 use crate::{
     Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Rack, ServedBoots, Version,
 };
@@ -63,19 +65,20 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct ZooKeeper {
     session: Session,
     is_for_named: bool,
+    window: Window,
 }
 
 impl ZooKeeper {
     /// The catalog on `servers`, which is `HOST:PORT,HOST:PORT,...`; or `None` if it is not.
     pub fn new(servers: &str) -> Option<Self> {
         let session = Session::new(servers.split(',').map(String::from).collect())?;
-        Some(Self { session, is_for_named: false })
+        Some(Self { session, is_for_named: false, window: Window::default() })
     }
 
     /// The catalog, on the same servers, of the separate bookies that keep named ledgers.
     #[must_use]
     pub fn for_named_ledgers(self) -> Self {
-        Self { is_for_named: true, session: self.session.for_bulk() }
+        Self { is_for_named: true, session: self.session.for_bulk(), ..self }
     }
 
     /// Speaks TLS, if given credentials.
@@ -95,6 +98,10 @@ impl ZooKeeper {
     pub async fn initialise(&self, instance: &str) -> Result<String, Error> {
         self.repeat(|zk| async move {
             if let Some((existing, _)) = if_exists(zk.get_data(INSTANCE).await)? {
+                if self.is_for_named && existing == instance.as_bytes() {
+                    // Clusters of level 4 and before lack it.
+                    zk.mkdir(index::TOMBSTONES, &PERSISTENT).await?;
+                }
                 return Ok(String::from_utf8_lossy(&existing).into_owned());
             }
             let mut multi = zk.new_multi_writer();
@@ -157,6 +164,33 @@ impl ZooKeeper {
         if self.is_for_named { index::ledger_path(ledger) } else { format!("{ROOT}/L{ledger:010}") }
     }
 
+    /// Whether requests have had to wait for their turns since `then`, while the servers answered others.
+    pub fn has_been_busy_since(&self, then: Instant) -> bool {
+        self.window.has_held_back_since(then) && self.session.has_answered_since(then)
+    }
+
+    /// Like [`Self::repeat`], for a request that can wait. It does, for as long as those before it are answered.
+    pub(crate) async fn in_turn<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, ZkError>>,
+    {
+        let mut admitted = pin!(self.window.admit());
+        let _turn = loop {
+            let since = Instant::now();
+            match timeout(QUORUM_TIMEOUT, &mut admitted).await {
+                Ok(turn) => break turn,
+                Err(_) if self.session.has_answered_since(since) => {}
+                Err(_) => return Err(self.no_quorum()),
+            }
+        };
+        self.repeat(request).await
+    }
+
+    fn no_quorum(&self) -> Error {
+        let servers = self.session.servers().join(", ");
+        Error::Unavailable(format!("no ZooKeeper quorum answers among {servers}"))
+    }
+
     /// Runs `request`, again and again until it succeeds or the timeout passes.
     pub(crate) async fn repeat<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, Error>
     where
@@ -164,10 +198,8 @@ impl ZooKeeper {
     {
         let deadline = Instant::now() + QUORUM_TIMEOUT;
         loop {
-            let zk = timeout_at(deadline, self.session.client()).await.map_err(|_| {
-                let servers = self.session.servers().join(", ");
-                Error::Unavailable(format!("no ZooKeeper quorum answers among {servers}"))
-            })?;
+            let zk = timeout_at(deadline, self.session.client()).await;
+            let zk = zk.map_err(|_| self.no_quorum())?;
             let root = if self.is_for_named { NAMED_ROOT } else { "/" };
             let rooted = zk.clone().chroot(root).expect("both roots are valid paths");
             match self.session.supervise(&zk, request(rooted)).await {

@@ -32,6 +32,7 @@ public class HeldLeader {
             case "late-proposal" -> lateProposal();
             case "hung-disk" -> hungDisk();
             case "slow-disk" -> slowDisk();
+            case "bulk" -> bulk();
             default -> Runtime.getRuntime().halt(2);
         }
         Runtime.getRuntime().halt(0);
@@ -77,6 +78,36 @@ public class HeldLeader {
         });
     }
 
+    /** While the leader takes no write, a bulk session sends many, and then another session sends one. */
+    private static void bulk() throws Exception {
+        QuorumPeer leader = leader();
+        QuorumPeer follower = peers().filter(peer -> peer != leader).findAny().get();
+        ZooKeeper bulk = connect(follower, 20_000);
+        ZooKeeper urgent = connect(follower);
+        ZooKeeperServer server = follower.getActiveServer();
+        Field changes = ZooKeeperServer.class.getDeclaredField("outstandingChanges");
+        changes.setAccessible(true);
+        synchronized (changes.get(leader.getActiveServer())) {
+            long received = server.serverStats().getPacketsReceived();
+            for (int n = 0; n < 200; n++) {
+                bulk.create("/" + n, null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT, (code, path, it, name) -> {}, null);
+            }
+            until(() -> server.serverStats().getPacketsReceived() >= received + 200 && server.getInflight() == 0);
+            int admitted = server.getInProcess();
+            urgent.create("/urgent", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT, (code, path, it, name) -> {}, null);
+            until(() -> server.getInProcess() > admitted);
+        }
+        long before = 0;
+        for (int n = 0; n < 200; n++) {
+            long zxid = bulk.exists("/" + n, false).getCzxid();
+            if (zxid < before || n == 100 && zxid < urgent.exists("/urgent", false).getCzxid()) {
+                System.err.println("bulk write " + n + " came too soon");
+                Runtime.getRuntime().halt(1);
+            }
+            before = zxid;
+        }
+    }
+
     private static Object logOf(QuorumPeer peer) throws Exception {
         Field log = FileTxnSnapLog.class.getDeclaredField("txnLog");
         log.setAccessible(true);
@@ -114,7 +145,7 @@ public class HeldLeader {
                 tickTime=2000
                 initLimit=30
                 syncLimit=30
-                minSessionTimeout=600000
+                minSessionTimeout=20000
                 maxSessionTimeout=600000
                 preAllocSize=64
                 admin.enableServer=false
@@ -149,8 +180,12 @@ public class HeldLeader {
     }
 
     private static ZooKeeper connect(QuorumPeer peer) throws Exception {
+        return connect(peer, 600_000);
+    }
+
+    private static ZooKeeper connect(QuorumPeer peer, int sessionTimeoutMs) throws Exception {
         String host = peer.getQuorumAddress().getOne().getHostString();
-        ZooKeeper client = new ZooKeeper(host + ":2281", 600_000, event -> {});
+        ZooKeeper client = new ZooKeeper(host + ":2281", sessionTimeoutMs, event -> {});
         until(() -> client.getState().isConnected());
         return client;
     }

@@ -679,6 +679,30 @@ async fn a_leader_whose_syncs_are_too_slow_for_a_follower_says_so_until_they_are
     hold_leader("slow-disk").await;
 }
 
+#[tokio::test]
+async fn a_commit_passes_the_requests_that_bulk_sessions_have_queued() {
+    hold_leader("bulk").await;
+}
+
+#[tokio::test]
+async fn a_node_that_writes_many_snapshots_keeps_only_the_last_few_and_starts_from_them() {
+    let mut ensemble = Ensemble::new().await;
+    let first = ALL.map(|node| ensemble.files(node, "snapshot.").remove(0));
+    ensemble.write(1).await;
+    // A read is a write too, and one in 5,000 to 10,000 is followed by a snapshot.
+    eventually("the first snapshots are deleted", async || {
+        futures::future::join_all((0..2_000).map(|_| ensemble.client.get("count"))).await;
+        first.iter().all(|file| !file.exists()).then_some(())
+    })
+    .await;
+    ALL.into_iter().for_each(|node| ensemble.kill(node));
+    for node in ALL {
+        assert!(ensemble.files(node, "snapshot.").len() <= 5);
+        ensemble.start(node, &[]);
+    }
+    ensemble.assert_all_have_everything().await;
+}
+
 async fn hold_leader(case: &str) {
     let (dir, network) = (tempfile::tempdir().unwrap(), Loopback::claim().unwrap());
     let mut java = tokio::process::Command::from(driftwood::servers::java().unwrap());

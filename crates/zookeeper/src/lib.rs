@@ -8,22 +8,27 @@
 //! idle ensemble's work: a slow request makes us ask our server for a sign of life, and then the
 //! others for a session. Whichever answers first is used.
 //!
+//! A new session costs the servers more than any request, so a fleet that left slow servers would keep
+//! them slow. One that has been answering slowly is given longer, and no dial ends with its caller.
+//!
 //! This crate must not know what is stored there.
 
+mod dial;
+mod patience;
 mod tunnel;
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use driftwood_tls::Connector;
-use futures::future::select_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{debug, error};
+use tokio_util::task::AbortOnDropHandle;
 use zookeeper_client::{Client, Error, SessionId, SessionState};
+
+pub use self::dial::Requirement;
+use self::dial::{Connection, Dialler};
+use self::patience::Patience;
 
 /// A request that takes longer is a reason to check on its server.
 const SLOW_AFTER: Duration = Duration::from_millis(50);
@@ -33,79 +38,51 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const BULK_HEAD_START: Duration = Duration::from_secs(1);
 /// The end of a slow write reaches the servers at nearly the same moment, and ours must not lose by that.
 const SERVER_SKEW: Duration = Duration::from_millis(50);
-/// Only without TLS. With it, the server has just answered a handshake, and is most likely slow because it has
-/// a whole fleet's to answer. Dialling it again would keep it so for good.
-const PLAIN_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The client library gives up on a silent server after this long. It pings an idle one at three
-/// eighths of that, and wakes at each eighth.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A server that answers pings but not requests is given up after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const SESSION_TIMEOUT: Duration = Duration::from_secs(12);
-/// Redial often while the outage may be an election, and seldom once it is plainly more.
-const ELECTION: Duration = Duration::from_secs(3);
-const FAST_REDIAL: Duration = Duration::from_millis(30);
-const SLOW_REDIAL: Duration = Duration::from_millis(300);
+/// A dial goes on for this long, whether or not anybody still waits for it.
+const DIAL_LASTS: Duration = Duration::from_secs(20);
 
 /// When each server was last found to be silent, by any session of this process. A seal uses two
 /// sessions in turn, and must not wait for each to find that out.
 static FOUND_SILENT: parking_lot::Mutex<BTreeMap<String, Instant>> =
     parking_lot::Mutex::new(BTreeMap::new());
 
-static REQUIREMENT: OnceLock<Requirement> = OnceLock::new();
-
-/// What a znode must hold, for an ensemble to be the one that this process works with.
-pub struct Requirement {
-    /// The znode.
-    pub path: String,
-    /// Says what is wrong with its data, or with its absence.
-    pub objection: Box<Objection>,
-}
-
-type Objection = dyn Fn(Option<&[u8]>) -> Option<String> + Send + Sync;
-
-impl Requirement {
-    /// From now on, no session of this process uses a server that fails it. A new session
-    /// remembers nothing of the last, so it would otherwise go on with whatever ensemble has come up
-    /// at the same addresses. Only the first call counts.
-    pub fn impose(self) {
-        _ = REQUIREMENT.set(self);
-    }
-
-    async fn check(&self, client: &Client) -> Result<Option<String>, Error> {
-        match client.get_data(&self.path).await {
-            Ok((data, _)) => Ok((self.objection)(Some(&data))),
-            Err(Error::NoNode) => Ok((self.objection)(None)),
-            Err(error) => Err(error),
-        }
-    }
-}
-
-#[derive(Debug)]
-struct Connection {
-    has_met_requirement: bool,
-    client: Client,
-    server: String,
-    since: Instant,
-}
-
 impl Connection {
     fn is_usable(&self) -> bool {
         is_connected(&self.client)
-            && self.has_met_requirement == REQUIREMENT.get().is_some()
+            && self.meets_requirement()
             && FOUND_SILENT.lock().get(&self.server) < Some(&self.since)
+    }
+}
+
+#[derive(Debug, Default)]
+enum Link {
+    #[default]
+    None,
+    Dialling(AbortOnDropHandle<Option<Connection>>),
+    Open(Connection),
+}
+
+impl Link {
+    /// Gives up the session of `client`, if that is the one.
+    fn take(&mut self, client: &Client) -> Option<Connection> {
+        match std::mem::take(self) {
+            Self::Open(it) if it.client.session_id() == client.session_id() => Some(it),
+            other => {
+                *self = other;
+                None
+            }
+        }
     }
 }
 
 /// A way to reach an ensemble. It connects when first used, and again whenever it must.
 #[derive(Debug)]
 pub struct Session {
-    servers: Vec<String>,
-    tls: Option<Connector>,
-    current: Mutex<Option<Connection>>,
-    head_start: Duration,
-    /// How many requests and checks have been answered.
-    answers: AtomicU64,
+    dialler: Dialler,
+    current: Mutex<Link>,
+    patience: parking_lot::Mutex<Patience>,
     /// Held during a check, so that a thousand slow requests make one. It holds the last session
     /// that a check gave up.
     checking: Mutex<Option<SessionId>>,
@@ -118,38 +95,52 @@ impl Session {
             server.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
         let is_list = !servers.is_empty() && servers.iter().all(is_address);
-        let (tls, current, answers, checking) = Default::default();
-        is_list.then_some(Self { servers, tls, current, head_start: HEAD_START, answers, checking })
+        let (dialler, (current, checking)) =
+            (Dialler { servers, tls: None, is_bulk: false }, Default::default());
+        let patience = Patience::new(HEAD_START).into();
+        is_list.then_some(Self { dialler, current, patience, checking })
     }
 
-    /// For large requests that few users wait for. It is slower to leave a silent server.
+    /// For requests that few users wait for. Busy servers take other sessions' first, and it is slower
+    /// to leave a silent one.
     #[must_use]
     pub fn for_bulk(self) -> Self {
-        Self { head_start: BULK_HEAD_START, ..self }
+        let dialler = Dialler { is_bulk: true, ..self.dialler };
+        Self { dialler, patience: Patience::new(BULK_HEAD_START).into(), ..self }
     }
 
     /// Speaks TLS, if given a connector.
     #[must_use]
     pub fn with_tls(self, tls: Option<Connector>) -> Self {
-        Self { tls, ..self }
+        Self { dialler: Dialler { tls, ..self.dialler }, ..self }
     }
 
     /// The addresses that it was given.
     pub fn servers(&self) -> &[String] {
-        &self.servers
+        &self.dialler.servers
+    }
+
+    /// Whether a request has been answered since `then`.
+    pub fn has_answered_since(&self, then: Instant) -> bool {
+        self.patience.lock().has_answered_since(then)
     }
 
     /// A connected client. Waits for ever.
     pub async fn client(&self) -> Client {
         let mut current = self.current.lock().await;
-        if let Some(connection) = current.take().filter(Connection::is_usable) {
-            return current.insert(connection).client.clone();
+        loop {
+            *current = match &mut *current {
+                Link::Open(connection) if connection.is_usable() => {
+                    return connection.client.clone();
+                }
+                Link::Dialling(dial) => dial.await.ok().flatten().map_or(Link::None, Link::Open),
+                Link::Open(_) | Link::None => {
+                    let dialler = self.dialler.clone();
+                    let dial = async move { timeout(DIAL_LASTS, dialler.dial_all()).await.ok() };
+                    Link::Dialling(AbortOnDropHandle::new(tokio::spawn(dial)))
+                }
+            };
         }
-        current.insert(self.dial_all().await).client.clone()
-    }
-
-    async fn dial_all(&self) -> Connection {
-        select_all(self.servers.iter().map(|at| Box::pin(dial(at, self.tls.as_ref())))).await.0
     }
 
     /// Awaits `request`, made through `client`, until it times out, or the client is disconnected or
@@ -170,7 +161,7 @@ impl Session {
         failures: u32,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let head_start = self.head_start * 8_u32.pow(failures.min(2));
+        let began = Instant::now();
         let mut state = client.state_watcher();
         let disconnected = async {
             if is_connected(client) {
@@ -181,45 +172,51 @@ impl Session {
             biased;
             outcome = timeout(REQUEST_TIMEOUT, request) => outcome.unwrap_or(Err(Error::Timeout)),
             () = disconnected => Err(Error::ConnectionLoss),
-            () = self.replace_if_silent(client, head_start) => Err(Error::ConnectionLoss),
+            () = self.replace_if_silent(client, failures) => Err(Error::ConnectionLoss),
         };
-        self.answers.fetch_add(outcome.is_ok().into(), Relaxed);
-        // The lock is held for long only by one who is replacing the client anyway.
-        if outcome.is_err()
-            && let Ok(mut current) = self.current.try_lock()
-        {
-            current.take_if(|current| current.client.session_id() == client.session_id());
+        match outcome {
+            Ok(_) => self.patience.lock().handle_answer(began, Instant::now()),
+            Err(Error::Timeout) if self.has_answered_since(began + REQUEST_TIMEOUT / 2) => {}
+            // The lock is held for long only by one who is replacing the client anyway.
+            Err(_) => drop(self.current.try_lock().map(|mut current| current.take(client))),
         }
         outcome
     }
 
     /// Returns once `client`'s server is silent, and another has taken its place.
-    async fn replace_if_silent(&self, client: &Client, head_start: Duration) {
+    async fn replace_if_silent(&self, client: &Client, failures: u32) {
         loop {
-            let answers = self.answers.load(Relaxed);
+            let quiet_since = Instant::now();
             sleep(SLOW_AFTER).await;
             let mut abandoned = self.checking.lock().await;
             if *abandoned == Some(client.session_id()) {
                 return;
             }
-            let is_silent = || self.answers.load(Relaxed) == answers;
-            if !is_silent() {
+            if self.has_answered_since(quiet_since) {
                 continue;
             }
             let asked_at = Instant::now();
+            let head_start = self.patience.lock().head_start(asked_at, failures);
             let rival = async {
                 sleep(head_start).await;
-                let rival = self.dial_all().await;
+                if self.has_answered_since(quiet_since) {
+                    return None;
+                }
+                let rival = self.dialler.dial_all().await;
                 sleep(SERVER_SKEW).await;
-                rival
+                Some(rival)
             };
             tokio::select! {
                 biased;
-                Ok(_) = client.check_stat("/") => drop(self.answers.fetch_add(1, Relaxed)),
-                rival = rival => if is_silent() {
-                    let old = self.current.lock().await.replace(rival);
-                    let old = old.filter(|it| it.client.session_id() == client.session_id());
-                    FOUND_SILENT.lock().extend(old.map(|it| (it.server, asked_at)));
+                Ok(_) = client.check_stat("/") => {
+                    self.patience.lock().handle_answer(asked_at, Instant::now());
+                }
+                rival = rival => if let Some(rival) = rival
+                    && !self.has_answered_since(quiet_since)
+                {
+                    let mut current = self.current.lock().await;
+                    FOUND_SILENT.lock().extend(current.take(client).map(|it| (it.server, asked_at)));
+                    *current = Link::Open(rival);
                     *abandoned = Some(client.session_id());
                     return;
                 },
@@ -230,47 +227,4 @@ impl Session {
 
 fn is_connected(client: &Client) -> bool {
     client.state() == SessionState::SyncConnected
-}
-
-/// A server grants a session only through a quorum, so the first to do so is a good one.
-async fn dial(server: &str, tls: Option<&Connector>) -> Connection {
-    let began = Instant::now();
-    let patience = if tls.is_some() { SILENCE_TIMEOUT } else { PLAIN_DIAL_TIMEOUT };
-    let mut has_objected = false;
-    loop {
-        let connector = Client::connector()
-            .with_session_timeout(SESSION_TIMEOUT)
-            .with_connection_timeout(SILENCE_TIMEOUT)
-            .with_fail_eagerly();
-        let address = match tls {
-            Some(tls) => tunnel::open(tls, server).await.map(|near| near.to_string()),
-            None => Ok(server.to_owned()),
-        };
-        if let Ok(address) = address.inspect_err(|error| debug!(server, %error, "cannot connect"))
-            && let Ok(Ok(client)) = timeout(patience, connector.connect(&address)).await
-        {
-            let requirement = REQUIREMENT.get();
-            let objection = match requirement {
-                Some(requirement) => timeout(patience, requirement.check(&client)).await,
-                None => Ok(Ok(None)),
-            };
-            match objection {
-                Ok(Ok(None)) => {
-                    let (server, since) = (server.to_owned(), Instant::now());
-                    return Connection {
-                        has_met_requirement: requirement.is_some(),
-                        client,
-                        server,
-                        since,
-                    };
-                }
-                Ok(Ok(Some(objection))) if !has_objected => {
-                    has_objected = true;
-                    error!("not using the metadata node at {server}: {objection}");
-                }
-                _ => {}
-            }
-        }
-        sleep(if began.elapsed() < ELECTION { FAST_REDIAL } else { SLOW_REDIAL }).await;
-    }
 }

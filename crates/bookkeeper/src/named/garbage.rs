@@ -5,6 +5,9 @@
 //! made by the transaction that deletes it. A file with neither is an *orphan*: its writer died, or
 //! its tombstone has been dropped since. It goes after a long wait, if two servers lack it
 //! and the index has not gone back.
+//!
+//! Every node collects often, so a collection reads only the tombstones, and looks up a few of the
+//! node's own files. Nothing that it asks for grows with the whole store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,33 +17,33 @@ use tracing::info;
 use zookeeper_client::{Client, Error as ZkError};
 
 use super::index::{
-    ID_BUCKETS, IDS, NODES_PER_REQUEST, ledger_path, parse_id, require_absent, reservation_path,
-    tombstone_path,
+    ID_BUCKETS, IDS, NODES_PER_REQUEST, TOMBSTONES, ledger_path, parse_id, require_absent,
+    reservation_path, tombstone_path,
 };
 use crate::provenance::GONE_BACK;
-use crate::zookeeper::{INSTANCE, applied, read_children};
+use crate::zookeeper::{INSTANCE, applied, if_exists, read_children};
 use crate::{Error, LedgerId, ZooKeeper};
 
-/// With 400,000 ledgers, this many buckets are 300 kB.
-const BUCKETS_PER_REQUEST: usize = 8;
 /// The newest tombstones stay, for nodes that are away.
 const TOMBSTONES_KEPT: usize = 16_384;
 /// Any stays for long enough that each node that is up has collected several times.
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(90);
+/// Each file is looked up so many times in an orphan's grace.
+const LOOKS_PER_GRACE: u32 = 4;
+/// Files are looked up in the order of their ids' remainders by this.
+const SLICES: u64 = 1 << 16;
 
 /// One store node's view of the index, from one collection to the next.
 pub struct Garbage {
     orphan_grace: Duration,
-    /// Since when each has been seen, without a break.
+    /// Since when each has been missing, whenever it was looked up.
     orphans: BTreeMap<LedgerId, Instant>,
     tombstones: BTreeMap<LedgerId, Instant>,
-}
-
-#[derive(Default)]
-struct Listing {
-    /// Reserved or published.
-    wanted: BTreeSet<LedgerId>,
-    tombstones: BTreeSet<LedgerId>,
+    /// The first slice to look up next, and when those before it were.
+    next_slice: u64,
+    looked_at: Instant,
+    /// How many buckets have been cleared of the tombstones that level 4 kept there.
+    cleared_buckets: u64,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -53,7 +56,9 @@ struct Plan {
 impl Garbage {
     /// Orphans are kept for `orphan_grace`.
     pub fn new(orphan_grace: Duration) -> Self {
-        Self { orphan_grace, orphans: BTreeMap::new(), tombstones: BTreeMap::new() }
+        let (orphans, tombstones, next_slice, cleared_buckets) = Default::default();
+        let looked_at = Instant::now();
+        Self { orphan_grace, orphans, tombstones, next_slice, looked_at, cleared_buckets }
     }
 
     /// Those of `on_disk`, which a bookie of `cluster` had files of before this call, that may go.
@@ -63,34 +68,60 @@ impl Garbage {
         cluster: &str,
         on_disk: &[LedgerId],
     ) -> Result<Vec<LedgerId>, Error> {
-        let listed = catalog.repeat(|zk| async move { list(&zk, cluster).await }).await?;
+        let listed = catalog.repeat(|zk| async move { tombstones(&zk, cluster).await }).await?;
         let foreign = || Error::Unavailable("the metadata nodes are another cluster's".into());
+        let (tombstones, now) = (listed.ok_or_else(foreign)?, Instant::now());
+        let (slices, mut wanted) = (self.slices_due(now), BTreeMap::new());
+        let due = self.due(on_disk, &tombstones, slices);
+        for ids in due.chunks(NODES_PER_REQUEST) {
+            let found = catalog.in_turn(|zk| async move { are_wanted(&zk, ids).await }).await?;
+            wanted.extend(ids.iter().copied().zip(found));
+        }
+        if slices > 0 {
+            (self.next_slice, self.looked_at) = ((self.next_slice + slices) % SLICES, now);
+        }
         let Plan { mut deleted, old_orphans, old_tombstones } =
-            self.plan(on_disk, listed.ok_or_else(foreign)?, Instant::now());
+            self.plan(on_disk, &wanted, tombstones, now);
         for ids in old_orphans.chunks(NODES_PER_REQUEST) {
-            if catalog.repeat(|zk| async move { two_servers_lack(&zk, cluster, ids).await }).await?
-            {
+            let confirm = |zk| async move { two_servers_lack(&zk, cluster, ids).await };
+            if catalog.in_turn(confirm).await? {
                 deleted.extend(ids);
             }
         }
-        for ids in old_tombstones.chunks(NODES_PER_REQUEST) {
-            // It is not applied if another node got there first.
-            let dropped = catalog.repeat(|zk| async move {
-                let mut multi = zk.new_multi_writer();
-                ids.iter().try_for_each(|&id| multi.add_delete(&tombstone_path(id), None))?;
-                applied(multi.commit().await)
-            });
-            if dropped.await.is_err() {
-                break;
-            }
-        }
+        _ = drop_all(catalog, old_tombstones.into_iter().map(tombstone_path).collect()).await;
+        _ = self.clear_a_bucket(catalog).await;
         Ok(deleted)
     }
 
-    fn plan(&mut self, on_disk: &[LedgerId], listing: Listing, now: Instant) -> Plan {
-        let unwanted = on_disk.iter().copied().filter(|id| !listing.wanted.contains(id));
-        let (deleted, orphans): (Vec<_>, Vec<_>) =
-            unwanted.partition(|id| listing.tombstones.contains(id));
+    fn slices_due(&self, now: Instant) -> u64 {
+        let pass = (self.orphan_grace / LOOKS_PER_GRACE).as_nanos();
+        let due = ((now - self.looked_at).as_nanos() * u128::from(SLICES)).checked_div(pass);
+        due.and_then(|due| u64::try_from(due).ok()).map_or(SLICES, |due| due.min(SLICES))
+    }
+
+    /// The files to look up: those that have a tombstone, and those in the next so many `slices`.
+    fn due(
+        &self,
+        on_disk: &[LedgerId],
+        tombstones: &BTreeSet<LedgerId>,
+        slices: u64,
+    ) -> Vec<LedgerId> {
+        let is_next = |id: &LedgerId| id.bits().wrapping_sub(self.next_slice) % SLICES < slices;
+        on_disk.iter().copied().filter(|id| is_next(id) || tombstones.contains(id)).collect()
+    }
+
+    /// `wanted` says of each file that has been looked up whether it is reserved or published.
+    fn plan(
+        &mut self,
+        on_disk: &[LedgerId],
+        wanted: &BTreeMap<LedgerId, bool>,
+        tombstones: BTreeSet<LedgerId>,
+        now: Instant,
+    ) -> Plan {
+        let is_unwanted =
+            |id: &LedgerId| wanted.get(id).map_or(self.orphans.contains_key(id), |it| !it);
+        let unwanted = on_disk.iter().copied().filter(is_unwanted);
+        let (deleted, orphans): (Vec<_>, Vec<_>) = unwanted.partition(|id| tombstones.contains(id));
         let new = orphans.iter().filter(|id| !self.orphans.contains_key(id)).count();
         if new > 0 {
             let grace = self.orphan_grace;
@@ -98,8 +129,7 @@ impl Garbage {
         }
         let since = |known: &BTreeMap<_, _>, id| (id, known.get(&id).copied().unwrap_or(now));
         self.orphans = orphans.into_iter().map(|id| since(&self.orphans, id)).collect();
-        self.tombstones =
-            listing.tombstones.into_iter().map(|id| since(&self.tombstones, id)).collect();
+        self.tombstones = tombstones.into_iter().map(|id| since(&self.tombstones, id)).collect();
 
         let old_orphans = self.orphans.iter().filter(|(_, at)| now - **at >= self.orphan_grace);
         let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(&id, &at)| (at, id)));
@@ -112,39 +142,64 @@ impl Garbage {
             old_tombstones: tombstones.into_iter().map(|(_, id)| id).collect(),
         }
     }
+
+    /// A file that still has such a tombstone goes as an orphan.
+    async fn clear_a_bucket(&mut self, catalog: &ZooKeeper) -> Result<(), Error> {
+        if self.cleared_buckets < ID_BUCKETS {
+            let dir = &format!("{IDS}/{}", self.cleared_buckets);
+            let nodes = catalog.in_turn(|zk| async move { zk.list_children(dir).await }).await?;
+            let old = nodes.iter().filter(|node| node.starts_with('D'));
+            drop_all(catalog, old.map(|node| format!("{dir}/{node}")).collect()).await?;
+            self.cleared_buckets += 1;
+        }
+        Ok(())
+    }
+}
+
+/// It stops if one is gone, since another node is then doing the same.
+async fn drop_all(catalog: &ZooKeeper, paths: Vec<String>) -> Result<(), Error> {
+    for paths in paths.chunks(NODES_PER_REQUEST) {
+        let dropped = catalog.in_turn(|zk| async move {
+            let mut multi = zk.new_multi_writer();
+            paths.iter().try_for_each(|path| multi.add_delete(path, None))?;
+            applied(multi.commit().await)
+        });
+        if !dropped.await? {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// `None` if these are not the servers of `cluster`.
-async fn list(zk: &Client, cluster: &str) -> Result<Option<Listing>, ZkError> {
+async fn tombstones(zk: &Client, cluster: &str) -> Result<Option<BTreeSet<LedgerId>>, ZkError> {
     // A write goes through a quorum, so no later read in this session is older than the files.
     zk.set_data(IDS, &[], None).await?;
     if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes() {
         return Ok(None);
     }
-    let buckets = Vec::from_iter((0..ID_BUCKETS).map(|bucket| format!("{IDS}/{bucket}")));
-    let mut listing = Listing::default();
-    for buckets in buckets.chunks(BUCKETS_PER_REQUEST) {
-        for nodes in read_children(zk, buckets).await? {
-            for node in nodes.ok_or(ZkError::NoNode)? {
-                listing.wanted.extend(node.strip_prefix(['L', 'W']).and_then(parse_id));
-                listing.tombstones.extend(node.strip_prefix('D').and_then(parse_id));
-            }
-        }
-    }
-    Ok(Some(listing))
+    let nodes = if_exists(zk.list_children(TOMBSTONES).await)?.unwrap_or_default();
+    Ok(Some(nodes.iter().filter_map(|node| parse_id(node)).collect()))
+}
+
+/// Whether each is reserved or published. It is the first before it is the second, and they are read in that order.
+async fn are_wanted(zk: &Client, ids: &[LedgerId]) -> Result<Vec<bool>, ZkError> {
+    let paths = ids.iter().flat_map(|&id| [reservation_path(id), ledger_path(id)]);
+    let ((), nodes) = futures::try_join!(zk.sync(IDS), read_children(zk, paths))?;
+    Ok(nodes.chunks(2).map(|nodes| nodes.iter().any(Option::is_some)).collect())
 }
 
 /// Reads are answered by a follower, and writes are judged by the leader, which takes no clients.
 async fn two_servers_lack(zk: &Client, cluster: &str, ids: &[LedgerId]) -> Result<bool, ZkError> {
-    let paths = Vec::from_iter(ids.iter().flat_map(|&id| [reservation_path(id), ledger_path(id)]));
     if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes()
-        || read_children(zk, &paths).await?.iter().any(Option::is_some)
+        || are_wanted(zk, ids).await?.contains(&true)
     {
         return Ok(false);
     }
     let mut multi = zk.new_multi_writer();
     require_absent(&mut multi, GONE_BACK)?;
-    paths.iter().try_for_each(|path| require_absent(&mut multi, path))?;
+    let mut paths = ids.iter().flat_map(|&id| [reservation_path(id), ledger_path(id)]);
+    paths.try_for_each(|path| require_absent(&mut multi, &path))?;
     applied(multi.commit().await)
 }
 
@@ -154,35 +209,55 @@ mod tests {
 
     const GRACE: Duration = Duration::from_secs(1000);
 
-    fn ids(bits: impl IntoIterator<Item = u64>) -> Vec<LedgerId> {
+    fn ids<T: FromIterator<LedgerId>>(bits: impl IntoIterator<Item = u64>) -> T {
         bits.into_iter().map(LedgerId::new).collect()
-    }
-
-    fn listing(wanted: &[LedgerId], tombstones: &[LedgerId]) -> Listing {
-        let [wanted, tombstones] = [wanted, tombstones].map(|it| it.iter().copied().collect());
-        Listing { wanted, tombstones }
     }
 
     #[test]
     fn a_file_without_a_tombstone_is_kept_until_it_has_been_an_orphan_for_the_whole_grace() {
-        let (mut garbage, start, on_disk) = (Garbage::new(GRACE), Instant::now(), ids(1..=4));
+        let (mut garbage, start, on_disk) =
+            (Garbage::new(GRACE), Instant::now(), ids::<Vec<_>>(1..=4));
         let mut plan = |wanted: &[u64], after| {
-            garbage.plan(&on_disk, listing(&ids(wanted.to_vec()), &ids([1, 2])), start + after)
+            let looked_up = on_disk.iter().map(|id| (*id, wanted.contains(&id.bits()))).collect();
+            garbage.plan(&on_disk, &looked_up, ids([1, 2]), start + after)
         };
         assert_eq!(plan(&[1], Duration::ZERO), Plan { deleted: ids([2]), ..Plan::default() });
         assert_eq!(plan(&[1, 3], GRACE / 2).old_orphans, []);
-        assert_eq!(plan(&[1], GRACE).old_orphans, ids([4]));
+        assert_eq!(plan(&[1], GRACE).old_orphans, [LedgerId::new(4)]);
+    }
+
+    #[test]
+    fn a_file_that_has_not_been_looked_up_stays_what_it_was() {
+        let (mut garbage, start, on_disk) =
+            (Garbage::new(GRACE), Instant::now(), ids::<Vec<_>>(1..=2));
+        garbage.plan(&on_disk, &[(on_disk[0], false)].into(), ids([]), start);
+        let plan = garbage.plan(&on_disk, &[].into(), ids([]), start + GRACE);
+        assert_eq!(plan, Plan { old_orphans: ids([1]), ..Plan::default() });
+    }
+
+    #[test]
+    fn a_collection_looks_up_files_with_tombstones_and_its_share_of_the_rest() {
+        let (mut garbage, on_disk) = (Garbage::new(GRACE), ids::<Vec<_>>(0..2 * SLICES));
+        let slices = garbage.slices_due(garbage.looked_at + GRACE / LOOKS_PER_GRACE / 16);
+        assert_eq!(garbage.slices_due(garbage.looked_at + GRACE), SLICES);
+        let mut seen = BTreeSet::new();
+        for round in 0..16 {
+            garbage.next_slice = (100 + round * slices) % SLICES;
+            let due = garbage.due(&on_disk, &ids([7]), slices);
+            assert!(due.contains(&LedgerId::new(7)) && due.len() <= on_disk.len() / 16 + 1);
+            seen.extend(due);
+        }
+        assert_eq!(seen.len(), on_disk.len());
     }
 
     #[test]
     fn only_tombstones_that_are_old_and_too_many_are_dropped() {
         let (mut garbage, start) = (Garbage::new(GRACE), Instant::now());
-        let all = ids(0..TOMBSTONES_KEPT as u64 + 2);
         let mut dropped = |tombstones, after| {
-            garbage.plan(&[], listing(&[], tombstones), start + after).old_tombstones
+            garbage.plan(&[], &[].into(), ids(tombstones), start + after).old_tombstones
         };
-        assert_eq!(dropped(&all[5..6], Duration::ZERO), []);
-        assert_eq!(dropped(&all[5..6], GRACE), []);
-        assert_eq!(dropped(&all, GRACE), ids([5]));
+        assert_eq!(dropped(5..6, Duration::ZERO), []);
+        assert_eq!(dropped(5..6, GRACE), []);
+        assert_eq!(dropped(0..TOMBSTONES_KEPT as u64 + 2, GRACE), [LedgerId::new(5)]);
     }
 }

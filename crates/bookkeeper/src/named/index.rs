@@ -3,7 +3,7 @@
 //! ```text
 //!   /named/ids/<id % 256>/W<id>        ephemeral: the ledger is being written
 //!                         L<id>        the closed ledger's metadata, labelled with its name
-//!                         D<id>        a tombstone: the ledger was deleted, or its writer gave up
+//!         /tombstones/<id>             the ledger was deleted, or its writer gave up
 //!         /names/<hash>/<name>         id: u64 │ mark: u8, which is 0, 1 (lost), 2 (crowded) or 4 (damaged)
 //!                       <name>%lost    present while it is lost, so that a listing can tell
 //!         /lost/<id>                   its name; present while it has that mark, so that it can be found
@@ -40,6 +40,7 @@ use crate::zookeeper::{
 use crate::{Bookie, Error, LedgerId, Version, ZooKeeper};
 
 pub const IDS: &str = "/ids";
+pub const TOMBSTONES: &str = "/tombstones";
 const NAMES: &str = "/names";
 pub const ID_BUCKETS: u64 = 256;
 /// With 400,000 names, a listing of one prefix returns about a hundred.
@@ -160,7 +161,7 @@ struct Binding {
 #[async_trait]
 impl Index for ZooKeeper {
     async fn reserve(&self, id: LedgerId) -> Result<(), Error> {
-        self.repeat(|zk| async move {
+        self.in_turn(|zk| async move {
             match zk.create(&reservation_path(id), &[], &EPHEMERAL).await {
                 // Ids are random, so that was an earlier attempt.
                 Ok(_) | Err(ZkError::NodeExists) => Ok(()),
@@ -172,7 +173,7 @@ impl Index for ZooKeeper {
 
     async fn release(&self, id: LedgerId) -> Result<(), Error> {
         let path = &reservation_path(id);
-        self.repeat(|zk| async move {
+        self.in_turn(|zk| async move {
             if_exists(zk.delete(path, None).await)?;
             let mut multi = zk.new_multi_writer();
             require_absent(&mut multi, &ledger_path(id))?;
@@ -185,7 +186,7 @@ impl Index for ZooKeeper {
     async fn publish(&self, publication: &Publication<'_>) -> Result<Published, Error> {
         let Publication { id, ledger, members, mark, may_replace, next } = *publication;
         let (name, metadata) = (ledger.label().unwrap_or_default(), &ledger.encode());
-        self.repeat(|zk| async move {
+        self.in_turn(|zk| async move {
             // Nearly every name is new, so it is looked up only after a failure.
             let mut before = None;
             loop {
@@ -271,7 +272,7 @@ impl Index for ZooKeeper {
         mark: Option<Mark>,
     ) -> Result<bool, Error> {
         let name = before.label().unwrap_or_default();
-        self.repeat(|zk| async move {
+        self.in_turn(|zk| async move {
             let found = binding(&zk, name).await?.filter(|found| found.id == id);
             let Some(found) = found else { return Ok(false) };
             if before == after && found.mark == mark {
@@ -297,12 +298,16 @@ impl Index for ZooKeeper {
     async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
         let buckets = Vec::from_iter(buckets_of(prefix));
         let (prefix, mut names) = (escape(prefix), BTreeMap::new());
-        for buckets in buckets.chunks(NODES_PER_REQUEST) {
-            let listing = self.repeat(|zk| async move {
-                let paths = buckets.iter().map(|bucket| format!("{NAMES}/{bucket}"));
+        for some in buckets.chunks(NODES_PER_REQUEST) {
+            let list = |zk: Client| async move {
+                let paths = some.iter().map(|bucket| format!("{NAMES}/{bucket}"));
                 Ok(try_join!(zk.sync(NAMES), read_children(&zk, paths))?.1)
-            });
-            for nodes in listing.await? {
+            };
+            let listing = match buckets.len() {
+                1 => self.repeat(list).await?,
+                _ => self.in_turn(list).await?,
+            };
+            for nodes in listing {
                 let unborn = || Error::Unavailable("no bookie has been started yet".into());
                 for node in nodes.ok_or_else(unborn)?.iter().filter(|it| it.starts_with(&prefix)) {
                     let lost = node.strip_suffix(LOST_SUFFIX);
@@ -314,21 +319,22 @@ impl Index for ZooKeeper {
     }
 
     async fn ledgers_in(&self, bucket: u64) -> Result<Vec<(LedgerId, Ledger)>, Error> {
-        self.repeat(|zk| async move {
-            let dir = format!("{IDS}/{bucket}");
-            let ((), nodes) = try_join!(zk.sync(IDS), zk.list_children(&dir))?;
-            let ids = nodes.iter().filter_map(|node| parse_id(node.strip_prefix('L')?));
-            let (ids, mut ledgers) = (Vec::from_iter(ids), Vec::new());
-            for ids in ids.chunks(NODES_PER_REQUEST) {
-                let nodes = read_data(&zk, ids.iter().map(|&id| ledger_path(id))).await?;
-                let decode = |(&id, node): (_, Option<(Vec<u8>, _)>)| {
-                    Some((id, Ledger::decode(&node?.0).ok()?))
-                };
-                ledgers.extend(ids.iter().zip(nodes).filter_map(decode));
-            }
-            Ok(ledgers)
-        })
-        .await
+        let dir = &format!("{IDS}/{bucket}");
+        let list = |zk: Client| async move { try_join!(zk.sync(IDS), zk.list_children(dir)) };
+        let ((), nodes) = self.in_turn(list).await?;
+        let ids = nodes.iter().filter_map(|node| parse_id(node.strip_prefix('L')?));
+        let (ids, mut ledgers) = (Vec::from_iter(ids), Vec::new());
+        for ids in ids.chunks(NODES_PER_REQUEST) {
+            // It may be another server by now, which must not be behind the first.
+            let read = |zk: Client| async move {
+                try_join!(zk.sync(IDS), read_data(&zk, ids.iter().map(|&id| ledger_path(id))))
+            };
+            let ((), nodes) = self.in_turn(read).await?;
+            let decode =
+                |(&id, node): (_, Option<(Vec<u8>, _)>)| Some((id, Ledger::decode(&node?.0).ok()?));
+            ledgers.extend(ids.iter().zip(nodes).filter_map(decode));
+        }
+        Ok(ledgers)
     }
 
     async fn report(&self, address: &str, fingerprint: u64, left: usize) -> Result<(), Error> {
@@ -371,7 +377,9 @@ impl ZooKeeper {
 pub fn directories() -> impl Iterator<Item = String> {
     let ids = (0..ID_BUCKETS).map(|bucket| format!("{IDS}/{bucket}"));
     let names = (0..NAME_BUCKETS).map(|bucket| format!("{NAMES}/{bucket}"));
-    let top = [IDS, NAMES, LOSSES, PROGRESS].into_iter().chain(Mark::ALL.map(Mark::directory));
+    let top = [IDS, TOMBSTONES, NAMES, LOSSES, PROGRESS]
+        .into_iter()
+        .chain(Mark::ALL.map(Mark::directory));
     top.map(String::from).chain(ids).chain(names)
 }
 
@@ -380,7 +388,7 @@ pub fn ledger_path(id: LedgerId) -> String {
 }
 
 pub fn tombstone_path(id: LedgerId) -> String {
-    format!("{IDS}/{}/D{id}", id.bits() % ID_BUCKETS)
+    format!("{TOMBSTONES}/{id}")
 }
 
 pub fn reservation_path(id: LedgerId) -> String {

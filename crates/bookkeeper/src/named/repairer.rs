@@ -31,7 +31,9 @@ use crate::{Bookie, Error};
 const UNSETTLED_PERIOD: Duration = Duration::from_secs(10);
 const UNSETTLED_POLL: Duration = Duration::from_millis(100);
 const SETTLED_POLL: Duration = Duration::from_secs(2);
-/// In a longer gap between two readings of the list, a bookie may have come and gone unseen.
+/// Every repairer reads it then, so each pauses for this many times as long as its reading took.
+const UNSETTLED_PAUSE_FACTOR: u32 = 10;
+/// In a longer gap between two readings of the list, a bookie that is away may have come, taken copies and gone.
 const LONGEST_POLL_GAP: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long repairs go on before progress is reported, and newly due ones join them.
@@ -81,16 +83,24 @@ impl Repairer<'_> {
     async fn watch_bookies(&self) -> Infallible {
         let (mut changed_at, mut read_at) = (Instant::now(), Instant::now());
         loop {
+            let asked_at = Instant::now();
             let bookie_list = retry(|| self.ledgers.client.catalog.bookies()).await;
             let is_changed = fingerprint(&bookie_list) != fingerprint(&self.bookie_list.lock());
+            let is_any_away = !bookie_list.iter().all(Bookie::is_in_service);
             *self.bookie_list.lock() = bookie_list;
-            if is_changed || read_at.elapsed() > LONGEST_POLL_GAP {
+            if is_changed || is_any_away && read_at.elapsed() > LONGEST_POLL_GAP {
                 changed_at = Instant::now();
                 self.changed.notify_one();
             }
             read_at = Instant::now();
             let is_settled = changed_at.elapsed() > UNSETTLED_PERIOD;
-            sleep(if is_settled { SETTLED_POLL } else { UNSETTLED_POLL }).await;
+            let pause = (read_at - asked_at) * UNSETTLED_PAUSE_FACTOR;
+            sleep(if is_settled {
+                SETTLED_POLL
+            } else {
+                pause.clamp(UNSETTLED_POLL, SETTLED_POLL)
+            })
+            .await;
         }
     }
 

@@ -24,6 +24,8 @@ use crate::{Address, Bookie, BookieState, Error, LedgerId};
 const BOOKIE_LIST_TTL: Duration = Duration::from_secs(5);
 /// One entry travels while the one before is synced.
 const ENTRIES_IN_FLIGHT: usize = 2;
+/// So many failures in a row take a silence that no session outlasts.
+const RELEASE_TRIES: usize = 4;
 
 /// What a ledger is to hold. It is read an entry at a time, once for each copy.
 #[async_trait]
@@ -258,8 +260,14 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         if let (Some(index), Ok(runtime)) = (self.index.take(), Handle::try_current()) {
             let id = self.id;
-            // If this fails, the session has been given up, which releases it as well.
-            runtime.spawn(async move { index.release(id).await });
+            // The session may outlast a failure, and the reservation with it.
+            runtime.spawn(async move {
+                for _ in 0..RELEASE_TRIES {
+                    if index.release(id).await.is_ok() {
+                        break;
+                    }
+                }
+            });
         }
     }
 }

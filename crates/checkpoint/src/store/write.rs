@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use driftwood_image::{Buffer, Source};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStoreExt};
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::read::PART_BYTES;
 use super::{Error, Store, TIMEOUT, path, unavailable, within};
@@ -100,9 +101,28 @@ impl Store {
         let put = move |store: Self| async move {
             store.send(&name, &contents).await.map_err(|error| unavailable(&name, error))
         };
-        let late = |_| unavailable(key, format_args!("no answer in {limit:.0?}"));
-        let outcome = timeout(limit, self.change(key, put)).await.map_err(late).flatten();
+        let outcome = self.unless_late(limit, key, self.change(key, put)).await.flatten();
         self.explain(Action::Put, outcome)
+    }
+
+    /// Work that waits for its turn with busy metadata nodes is not late: repeating it would add to their load.
+    async fn unless_late<T>(
+        &self,
+        limit: Duration,
+        key: &str,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        let mut work = pin!(work);
+        loop {
+            let since = Instant::now();
+            match (timeout(limit, &mut work).await, &self.kind) {
+                (Ok(outcome), _) => return Ok(outcome),
+                (Err(_), Kind::StoreNodes(it)) if it.0.catalog().has_been_busy_since(since) => {}
+                (Err(_), _) => {
+                    return Err(unavailable(key, format_args!("no answer in {limit:.0?}")));
+                }
+            }
+        }
     }
 
     async fn send(&self, key: &str, contents: &dyn Contents) -> io::Result<()> {

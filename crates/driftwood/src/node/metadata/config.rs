@@ -27,7 +27,7 @@ admin.enableServer=false
 4lw.commands.whitelist=srvr,mntr,ruok,envi
 
 preAllocSize=4096
-snapSizeLimitInKb=131072
+# The plug-in also purges after each snapshot that is taken while the node serves.
 autopurge.purgeInterval=1
 # The first snapshot is of an empty tree, and is not synced.
 snapshot.trust.empty=true
@@ -49,6 +49,7 @@ struct Scale {
     init_ticks: u32,
     /// The disk holds the writes since the last three snapshots, and a start replays those since the last.
     writes_per_snapshot: u32,
+    mib_per_snapshot: u32,
 }
 
 /// The load is light: favour a quick start and few threads.
@@ -56,13 +57,15 @@ const SMALL: Scale = Scale {
     java_options: &["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"],
     init_ticks: 8,
     writes_per_snapshot: 10_000,
+    mib_per_snapshot: 128,
 };
 /// The tree indexes a large checkpoint store. No collection may take as long as `syncLimit`, and a
 /// follower with an empty disk takes several seconds to be sent all of it.
 const LARGE: Scale = Scale {
     java_options: &["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"],
     init_ticks: 40,
-    writes_per_snapshot: 100_000,
+    writes_per_snapshot: 400_000,
+    mib_per_snapshot: 512,
 };
 
 const JAVA_OPTIONS: &[&str] = &[
@@ -71,6 +74,8 @@ const JAVA_OPTIONS: &[&str] = &[
     // Handing a request to another thread costs more than serving it.
     "-Dzookeeper.nio.numWorkerThreads=0",
     "-Dzookeeper.commitProcessor.numWorkerThreads=0",
+    // With one commit between two reads, a follower that is asked for long listings falls ever further behind.
+    "-Dzookeeper.commitProcessor.maxCommitBatchSize=256",
     // A leader that wakes up deposed answers `sync` from its old tree, and a bookie deletes every
     // ledger that such an answer lacks. No follower is left to pass one on.
     "-Dzookeeper.leaderServes=no",
@@ -159,6 +164,7 @@ pub(super) fn apply(
         SETTINGS.to_owned(),
         format!("initLimit={}", scale.init_ticks),
         format!("snapCount={}", scale.writes_per_snapshot),
+        format!("snapSizeLimitInKb={}", scale.mib_per_snapshot << 10),
         format!("dataDir={}", escape(&dir.to_string_lossy())),
         format!("{port}Address={}", listen.ip()),
         format!("{port}={}", listen.port()),
