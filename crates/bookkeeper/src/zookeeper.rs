@@ -19,7 +19,7 @@
 //! is missing from a list: see `plugins/bookie/Tombstones.java`.
 //!
 //! The bookies of named ledgers have a tree like this under `/named`, but for the ledgers, of which
-//! there are too many for one list. `named/index.rs` shows where those are.
+//! there are too many for one list. `named/layout.rs` shows where those are.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -36,7 +36,7 @@ use zookeeper_client::{
     MultiWriteResult, Stat,
 };
 
-use crate::named::index;
+use crate::named::{binding, layout};
 use crate::window::Window;
 use crate::{
     Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Rack, ServedBoots, Version,
@@ -99,15 +99,14 @@ impl ZooKeeper {
         self.repeat(|zk| async move {
             if let Some((existing, _)) = if_exists(zk.get_data(INSTANCE).await)? {
                 if self.is_for_named && existing == instance.as_bytes() {
-                    // Clusters of level 4 and before lack it.
-                    zk.mkdir(index::TOMBSTONES, &PERSISTENT).await?;
+                    add_directories(&zk).await?;
                 }
                 return Ok(String::from_utf8_lossy(&existing).into_owned());
             }
             let mut multi = zk.new_multi_writer();
             if self.is_for_named {
                 multi.add_create("/", &[], &PERSISTENT)?;
-                for dir in index::directories() {
+                for dir in layout::directories() {
                     multi.add_create(&dir, &[], &PERSISTENT)?;
                 }
             }
@@ -161,7 +160,11 @@ impl ZooKeeper {
     }
 
     fn ledger_path(&self, ledger: LedgerId) -> String {
-        if self.is_for_named { index::ledger_path(ledger) } else { format!("{ROOT}/L{ledger:010}") }
+        if self.is_for_named {
+            layout::ledger_path(ledger)
+        } else {
+            format!("{ROOT}/L{ledger:010}")
+        }
     }
 
     /// Whether requests have had to wait for their turns since `then`, while the servers answered others.
@@ -264,6 +267,9 @@ impl Catalog for ZooKeeper {
 
     async fn get(&self, ledger: LedgerId) -> Result<Option<(Bytes, Version)>, Error> {
         self.repeat(|zk| async move {
+            if self.is_for_named {
+                return Ok(try_join!(zk.sync(ROOT), binding::read_ledger(&zk, ledger))?.1);
+            }
             // Requests are served in order, so the read need not wait for the sync's answer.
             let (synced, node) = (zk.sync(ROOT), zk.get_data(&self.ledger_path(ledger)));
             synced.await?;
@@ -313,6 +319,20 @@ impl Catalog for ZooKeeper {
             add_tombstone(&zk, ledger).await
         })
         .await
+    }
+}
+
+/// Brings a store that an earlier level has made up to date, unless another node has.
+async fn add_directories(zk: &Client) -> Result<(), ZkError> {
+    let dirs = Vec::from_iter(layout::directories_of_level_5());
+    loop {
+        let (mut multi, nodes) = (zk.new_multi_writer(), read_data(zk, dirs.clone()).await?);
+        for (dir, _) in dirs.iter().zip(nodes).filter(|(_, node)| node.is_none()) {
+            multi.add_create(dir, &[], &PERSISTENT)?;
+        }
+        if applied(multi.commit().await)? {
+            return Ok(());
+        }
     }
 }
 
@@ -379,7 +399,7 @@ pub async fn read_children(
     multi.commit().await?.into_iter().map(list).collect()
 }
 
-fn absent<T>(result: MultiReadResult) -> Result<Option<T>, ZkError> {
+pub fn absent<T>(result: MultiReadResult) -> Result<Option<T>, ZkError> {
     match result {
         MultiReadResult::Error { err } => if_exists(Err(err)),
         _ => Err(ZkError::UnexpectedError("a read got another kind of answer".into())),

@@ -16,12 +16,14 @@ use tokio::time::Instant;
 use tracing::info;
 use zookeeper_client::{Client, Error as ZkError};
 
-use super::index::{
-    ID_BUCKETS, IDS, NODES_PER_REQUEST, TOMBSTONES, ledger_path, parse_id, require_absent,
-    reservation_path, tombstone_path,
+use super::index::{NODES_PER_REQUEST, PACKS_PER_REQUEST};
+use super::layout::{
+    ID_BUCKETS, IDS, PACK_COUNT, TOMBSTONES, ledger_path, pack_of_id, pack_path, parse_id,
+    require_absent, reservation_path, tombstone_path,
 };
+use super::pack::Pack;
 use crate::provenance::GONE_BACK;
-use crate::zookeeper::{INSTANCE, applied, if_exists, read_children};
+use crate::zookeeper::{INSTANCE, applied, if_exists, read_data};
 use crate::{Error, LedgerId, ZooKeeper};
 
 /// The newest tombstones stay, for nodes that are away.
@@ -30,8 +32,8 @@ const TOMBSTONES_KEPT: usize = 16_384;
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(90);
 /// Each file is looked up so many times in an orphan's grace.
 const LOOKS_PER_GRACE: u32 = 4;
-/// Files are looked up in the order of their ids' remainders by this.
-const SLICES: u64 = 1 << 16;
+/// Files are looked up in the order of their packs.
+const SLICES: u64 = PACK_COUNT;
 
 /// One store node's view of the index, from one collection to the next.
 pub struct Garbage {
@@ -72,17 +74,16 @@ impl Garbage {
         let foreign = || Error::Unavailable("the metadata nodes are another cluster's".into());
         let (tombstones, now) = (listed.ok_or_else(foreign)?, Instant::now());
         let (slices, mut wanted) = (self.slices_due(now), BTreeMap::new());
-        let due = self.due(on_disk, &tombstones, slices);
-        for ids in due.chunks(NODES_PER_REQUEST) {
-            let found = catalog.in_turn(|zk| async move { are_wanted(&zk, ids).await }).await?;
-            wanted.extend(ids.iter().copied().zip(found));
+        for ids in &by_pack(self.due(on_disk, &tombstones, slices)) {
+            let found = catalog.in_turn(|zk| async move { look_up(&zk, ids).await }).await?;
+            wanted.extend(ids.iter().copied().zip(found.0));
         }
         if slices > 0 {
             (self.next_slice, self.looked_at) = ((self.next_slice + slices) % SLICES, now);
         }
         let Plan { mut deleted, old_orphans, old_tombstones } =
             self.plan(on_disk, &wanted, tombstones, now);
-        for ids in old_orphans.chunks(NODES_PER_REQUEST) {
+        for ids in &by_pack(old_orphans) {
             let confirm = |zk| async move { two_servers_lack(&zk, cluster, ids).await };
             if catalog.in_turn(confirm).await? {
                 deleted.extend(ids);
@@ -182,24 +183,42 @@ async fn tombstones(zk: &Client, cluster: &str) -> Result<Option<BTreeSet<Ledger
     Ok(Some(nodes.iter().filter_map(|node| parse_id(node)).collect()))
 }
 
-/// Whether each is reserved or published. It is the first before it is the second, and they are read in that order.
-async fn are_wanted(zk: &Client, ids: &[LedgerId]) -> Result<Vec<bool>, ZkError> {
+/// In as many requests as it takes to look them up, with those of a pack together.
+fn by_pack(mut ids: Vec<LedgerId>) -> Vec<Vec<LedgerId>> {
+    ids.sort_unstable_by_key(|&id| pack_of_id(id));
+    let packs = ids.chunk_by(|&a, &b| pack_of_id(a) == pack_of_id(b));
+    let parts = Vec::from_iter(packs.flat_map(|ids| ids.chunks(NODES_PER_REQUEST / 4)));
+    parts.chunks(PACKS_PER_REQUEST).map(<[_]>::concat).collect()
+}
+
+/// Whether each may be reserved or published, and the packs that say so. It is the first before it is the
+/// second, and they are read in that order. A pack that is damaged may have any of its ids.
+async fn look_up(zk: &Client, ids: &[LedgerId]) -> Result<(Vec<bool>, Vec<Pack>), ZkError> {
+    let numbers = BTreeSet::from_iter(ids.iter().map(|&id| pack_of_id(id)));
     let paths = ids.iter().flat_map(|&id| [reservation_path(id), ledger_path(id)]);
-    let ((), nodes) = futures::try_join!(zk.sync(IDS), read_children(zk, paths))?;
-    Ok(nodes.chunks(2).map(|nodes| nodes.iter().any(Option::is_some)).collect())
+    let nodes = read_data(zk, paths.chain(numbers.iter().copied().map(pack_path)));
+    let ((), mut nodes) = futures::try_join!(zk.sync(IDS), nodes)?;
+    let packs = numbers.into_iter().zip(nodes.split_off(2 * ids.len()));
+    let packs = BTreeMap::from_iter(packs.filter_map(|(n, it)| Some((n, Pack::new(n, it).ok()?))));
+    let is_wanted = |(&id, own): (&LedgerId, &[Option<_>])| {
+        own.iter().any(Option::is_some)
+            || packs.get(&pack_of_id(id)).is_none_or(|pack| pack.find(id).is_some())
+    };
+    let wanted = ids.iter().zip(nodes.chunks(2)).map(is_wanted).collect();
+    Ok((wanted, packs.into_values().collect()))
 }
 
 /// Reads are answered by a follower, and writes are judged by the leader, which takes no clients.
 async fn two_servers_lack(zk: &Client, cluster: &str, ids: &[LedgerId]) -> Result<bool, ZkError> {
-    if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes()
-        || are_wanted(zk, ids).await?.contains(&true)
-    {
+    let (wanted, packs) = look_up(zk, ids).await?;
+    if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes() || wanted.contains(&true) {
         return Ok(false);
     }
     let mut multi = zk.new_multi_writer();
     require_absent(&mut multi, GONE_BACK)?;
     let mut paths = ids.iter().flat_map(|&id| [reservation_path(id), ledger_path(id)]);
     paths.try_for_each(|path| require_absent(&mut multi, &path))?;
+    packs.iter().try_for_each(|pack| pack.add_check(&mut multi))?;
     applied(multi.commit().await)
 }
 

@@ -1,54 +1,35 @@
-//! Names and their ledgers in ZooKeeper.
-//!
-//! ```text
-//!   /named/ids/<id % 256>/W<id>        ephemeral: the ledger is being written
-//!                         L<id>        the closed ledger's metadata, labelled with its name
-//!         /tombstones/<id>             the ledger was deleted, or its writer gave up
-//!         /names/<hash>/<name>         id: u64 │ mark: u8, which is 0, 1 (lost), 2 (crowded) or 4 (damaged)
-//!                       <name>%lost    present while it is lost, so that a listing can tell
-//!         /lost/<id>                   its name; present while it has that mark, so that it can be found
-//!         /crowded/<id>, /damaged/<id> the same
-//!         /losses/N<serial>            see `losses.rs`
-//!         /progress/<address>          see `progress.rs`
-//! ```
-//!
-//! A writer whose session has ended can no longer publish what it wrote, so an id that has neither
-//! `W` nor `L` is never wanted again. `garbage.rs` says when a store node believes that.
-//!
-//! Names that share their first two segments share a hash, and can be listed with one request.
+//! The index of names and their ledgers, and its transactions in ZooKeeper.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use async_trait::async_trait;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::try_join;
-use xxhash_rust::xxh3::xxh3_64;
 use zookeeper_client::{
-    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiWriteError, MultiWriter, Stat,
+    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiReadResult, MultiWriteError,
 };
 
 use super::Listed;
+use super::binding::{Binding, Slot, read_ledger};
 use super::duties::crowded_member;
-use super::losses::{LOSSES, add_notice};
+use super::layout::{
+    ID_BUCKETS, IDS, LOST_SUFFIX, NAMES, PACKS, bucket_path, buckets_of, escape, group,
+    ledger_path, name_path, pack_of_name, pack_path, parse_id, require_absent, reservation_path,
+    tombstone_path, unescape,
+};
+use super::pack::{Entry, Pack};
 use super::progress::PROGRESS;
 use crate::proto::ledger::Ledger;
 use crate::zookeeper::{
-    AVAILABLE, FAILING_SUFFIX, PERSISTENT, READ_ONLY, applied, boot_path, if_exists, read_children,
-    read_data,
+    AVAILABLE, FAILING_SUFFIX, PERSISTENT, READ_ONLY, absent, applied, boot_path, if_exists,
+    read_children, read_data,
 };
 use crate::{Bookie, Error, LedgerId, Version, ZooKeeper};
 
-pub const IDS: &str = "/ids";
-pub const TOMBSTONES: &str = "/tombstones";
-const NAMES: &str = "/names";
-pub const ID_BUCKETS: u64 = 256;
-/// With 400,000 names, a listing of one prefix returns about a hundred.
-const NAME_BUCKETS: u64 = 4096;
-const LOST_SUFFIX: &str = "%lost";
 const EPHEMERAL: CreateOptions<'static> = CreateMode::Ephemeral.with_acls(Acls::anyone_all());
 /// How many nodes one request reads or deletes, so that it holds up no other for long.
 pub const NODES_PER_REQUEST: usize = 64;
+pub const PACKS_PER_REQUEST: usize = 16;
 
 /// What is wrong with a named ledger. It has at most one mark, the first that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +43,7 @@ pub enum Mark {
 }
 
 impl Mark {
-    const ALL: [Self; 3] = [Self::Lost, Self::Damaged, Self::Crowded];
+    pub(super) const ALL: [Self; 3] = [Self::Lost, Self::Damaged, Self::Crowded];
 
     pub(super) fn of(ledger: &Ledger, bookie_list: &[Bookie]) -> Option<Self> {
         Self::ALL.into_iter().find(|mark| match mark {
@@ -72,7 +53,15 @@ impl Mark {
         })
     }
 
-    fn directory(self) -> &'static str {
+    pub(super) fn encode(mark: Option<Self>) -> u8 {
+        mark.map_or(0, |mark| mark as u8)
+    }
+
+    pub(super) fn decode(stored: u8) -> Option<Self> {
+        Self::ALL.into_iter().find(|mark| *mark as u8 == stored)
+    }
+
+    pub(super) fn directory(self) -> &'static str {
         match self {
             Self::Lost => "/lost",
             Self::Damaged => "/damaged",
@@ -108,7 +97,7 @@ pub(super) enum Published {
 /// fails may have been applied.
 #[async_trait]
 pub(super) trait Index: Send + Sync + 'static {
-    /// Keeps bookies from collecting the entries of `id`, for as long as this session lasts.
+    /// Keeps bookies from collecting the entries of `id`, or of what a name makes of it, for as long as this session lasts.
     async fn reserve(&self, id: LedgerId) -> Result<(), Error>;
 
     /// Gives up the reservation of `id`, unless it has been published.
@@ -150,14 +139,6 @@ pub(super) trait Index: Send + Sync + 'static {
     async fn set_failing(&self, bookie: &Bookie, is_failing: bool) -> Result<(), Error>;
 }
 
-/// What a name means.
-#[derive(Clone, Copy)]
-struct Binding {
-    id: LedgerId,
-    mark: Option<Mark>,
-    version: i32,
-}
-
 #[async_trait]
 impl Index for ZooKeeper {
     async fn reserve(&self, id: LedgerId) -> Result<(), Error> {
@@ -175,6 +156,10 @@ impl Index for ZooKeeper {
         let path = &reservation_path(id);
         self.in_turn(|zk| async move {
             if_exists(zk.delete(path, None).await)?;
+            // That passed through a quorum, so the id is published by now or never.
+            if read_ledger(&zk, id).await?.is_some() {
+                return Ok(());
+            }
             let mut multi = zk.new_multi_writer();
             require_absent(&mut multi, &ledger_path(id))?;
             multi.add_create(&tombstone_path(id), &[], &PERSISTENT)?;
@@ -187,9 +172,17 @@ impl Index for ZooKeeper {
         let Publication { id, ledger, members, mark, may_replace, next } = *publication;
         let (name, metadata) = (ledger.label().unwrap_or_default(), &ledger.encode());
         self.in_turn(|zk| async move {
-            // Nearly every name is new, so it is looked up only after a failure.
-            let mut before = None;
+            let mut is_refused = false;
             loop {
+                // The first reading may be stale. A transaction that has failed makes the next one current.
+                let slot = Slot::read(&zk, name).await?;
+                match slot.binding {
+                    // An earlier attempt was applied, and its answer lost.
+                    Some(before) if before.id == id => return Ok(Published::Yes),
+                    _ if is_refused => return Ok(Published::Refused),
+                    Some(_) if !may_replace => return Ok(Published::NameIsTaken),
+                    _ => {}
+                }
                 let mut multi = zk.new_multi_writer();
                 for member in members {
                     multi.add_check_version(&boot_path(&member.address), member.boot.0)?;
@@ -199,27 +192,14 @@ impl Index for ZooKeeper {
                 multi.add_delete(&reservation_path(id), None)?;
                 multi.add_create(&reservation_path(next), &[], &EPHEMERAL)?;
                 let conditions = 2 * members.len() + 2;
-                if let Some(before) = before {
-                    unbind(&mut multi, name, before)?;
-                }
-                multi.add_create(&ledger_path(id), metadata, &PERSISTENT)?;
-                multi.add_create(&name_path(name), &encode(id, mark), &PERSISTENT)?;
-                change_mark(&mut multi, name, id, None, mark)?;
+                slot.bind(&mut multi, Entry { id, mark, metadata: metadata.clone() })?;
                 let outcome = multi.commit().await;
-                let is_refused = matches!(
+                is_refused = matches!(
                     outcome,
                     Err(MultiWriteError::OperationFailed { index, .. }) if index < conditions
                 );
                 if applied(outcome)? {
                     return Ok(Published::Yes);
-                }
-                before = binding(&zk, name).await?;
-                match before {
-                    // An earlier attempt was applied, and its answer lost.
-                    Some(before) if before.id == id => return Ok(Published::Yes),
-                    _ if is_refused => return Ok(Published::Refused),
-                    Some(_) if !may_replace => return Ok(Published::NameIsTaken),
-                    _ => {}
                 }
             }
         })
@@ -229,8 +209,11 @@ impl Index for ZooKeeper {
     async fn resolve(&self, name: &str) -> Result<Option<(LedgerId, Bytes)>, Error> {
         self.repeat(|zk| async move {
             loop {
-                let ((), found) = try_join!(zk.sync(NAMES), binding(&zk, name))?;
-                let Some(Binding { id, .. }) = found else { return Ok(None) };
+                let ((), slot) = try_join!(zk.sync(NAMES), Slot::read(&zk, name))?;
+                let Some(Binding { id, .. }) = slot.binding else { return Ok(None) };
+                if let Some(metadata) = slot.packed_metadata() {
+                    return Ok(Some((id, metadata.clone())));
+                }
                 // Otherwise the name was replaced or deleted between the two reads.
                 if let Some((metadata, _)) = if_exists(zk.get_data(&ledger_path(id)).await)? {
                     return Ok(Some((id, metadata.into())));
@@ -241,17 +224,27 @@ impl Index for ZooKeeper {
     }
 
     async fn delete_names(&self, names: &[String]) -> Result<(), Error> {
-        let names = Vec::from_iter(BTreeSet::from_iter(names));
-        for names in names.chunks(NODES_PER_REQUEST) {
+        let names =
+            Vec::from_iter(BTreeSet::from_iter(names.iter().map(|it| (pack_of_name(it), it))));
+        let of_one_pack = names.chunk_by(|(a, _), (b, _)| a == b);
+        let requests =
+            Vec::from_iter(of_one_pack.flat_map(|names| names.chunks(NODES_PER_REQUEST)));
+        for names in requests {
+            let number = names[0].0;
             self.repeat(|zk| async move {
                 loop {
-                    let nodes = read_data(&zk, names.iter().map(|name| name_path(name)));
-                    let ((), nodes) = try_join!(zk.sync(NAMES), nodes)?;
-                    let mut multi = zk.new_multi_writer();
-                    for (name, node) in names.iter().zip(nodes) {
-                        if let Some(node) = node {
-                            unbind(&mut multi, name, decode(name, node)?)?;
+                    let paths = names.iter().map(|(_, name)| name_path(name));
+                    let nodes = read_data(&zk, paths.chain([pack_path(number)]));
+                    let ((), mut nodes) = try_join!(zk.sync(NAMES), nodes)?;
+                    let mut pack = Pack::new(number, nodes.pop().flatten())?;
+                    let (mut multi, packed) = (zk.new_multi_writer(), pack.entries.len());
+                    for ((_, name), node) in names.iter().zip(nodes) {
+                        if let Some(binding) = Binding::of(name, node, &pack)? {
+                            binding.unbind(&mut multi, name, &mut pack)?;
                         }
+                    }
+                    if pack.entries.len() < packed {
+                        pack.add_write(&mut multi)?;
                     }
                     if applied(multi.commit().await)? {
                         return Ok(());
@@ -273,8 +266,11 @@ impl Index for ZooKeeper {
     ) -> Result<bool, Error> {
         let name = before.label().unwrap_or_default();
         self.in_turn(|zk| async move {
-            let found = binding(&zk, name).await?.filter(|found| found.id == id);
-            let Some(found) = found else { return Ok(false) };
+            let slot = Slot::read(&zk, name).await?;
+            let Some(found) = slot.binding.filter(|it| it.id == id) else { return Ok(false) };
+            if slot.packed_metadata().is_some_and(|it| Ledger::decode(it).as_ref() != Ok(before)) {
+                return Ok(false);
+            }
             if before == after && found.mark == mark {
                 return Ok(true);
             }
@@ -282,9 +278,7 @@ impl Index for ZooKeeper {
             if let Some(bookie) = checked {
                 multi.add_check_version(&boot_path(&bookie.address), bookie.boot.0)?;
             }
-            multi.add_set_data(&ledger_path(id), &after.encode(), Some(version.0))?;
-            multi.add_set_data(&name_path(name), &encode(id, mark), Some(found.version))?;
-            change_mark(&mut multi, name, id, found.mark, mark)?;
+            slot.rewrite(&mut multi, *version, Entry { id, mark, metadata: after.encode() })?;
             applied(multi.commit().await)
         })
         .await
@@ -296,22 +290,38 @@ impl Index for ZooKeeper {
     }
 
     async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        let buckets = Vec::from_iter(buckets_of(prefix));
-        let (prefix, mut names) = (escape(prefix), BTreeMap::new());
-        for some in buckets.chunks(NODES_PER_REQUEST) {
-            let list = |zk: Client| async move {
-                let paths = some.iter().map(|bucket| format!("{NAMES}/{bucket}"));
-                Ok(try_join!(zk.sync(NAMES), read_children(&zk, paths))?.1)
-            };
-            let listing = match buckets.len() {
-                1 => self.repeat(list).await?,
-                _ => self.in_turn(list).await?,
-            };
-            for nodes in listing {
+        let (escaped, mut names) = (escape(prefix), BTreeMap::<_, bool>::new());
+        let mut add = |buckets: Vec<Option<Vec<String>>>, packs: Vec<Pack>| {
+            for nodes in buckets {
                 let unborn = || Error::Unavailable("no bookie has been started yet".into());
-                for node in nodes.ok_or_else(unborn)?.iter().filter(|it| it.starts_with(&prefix)) {
+                for node in nodes.ok_or_else(unborn)?.iter().filter(|it| it.starts_with(&escaped)) {
                     let lost = node.strip_suffix(LOST_SUFFIX);
                     *names.entry(unescape(lost.unwrap_or(node))).or_default() |= lost.is_some();
+                }
+            }
+            let packed = packs.into_iter().flat_map(|pack| pack.entries);
+            for (name, entry) in packed.filter(|(name, _)| name.starts_with(prefix)) {
+                names.insert(name, entry.mark == Some(Mark::Lost));
+            }
+            Ok::<_, Error>(())
+        };
+        if group(prefix).is_some() {
+            let list =
+                |zk: Client| async move { try_join!(zk.sync(NAMES), read_group(&zk, prefix)) };
+            let ((), (bucket, pack)) = self.repeat(list).await?;
+            add(vec![bucket], vec![pack])?;
+        } else {
+            let buckets = Vec::from_iter(buckets_of(prefix).map(|it| format!("{NAMES}/{it}")));
+            for buckets in buckets.chunks(NODES_PER_REQUEST) {
+                add(self.list_in_turn(buckets).await?, Vec::new())?;
+            }
+            let buckets = Vec::from_iter((0..ID_BUCKETS).map(|it| format!("{PACKS}/{it}")));
+            for buckets in buckets.chunks(NODES_PER_REQUEST) {
+                for numbers in
+                    pack_numbers(self.list_in_turn(buckets).await?).chunks(PACKS_PER_REQUEST)
+                {
+                    let packs = self.packs(numbers).await?.into_iter().collect::<Result<_, _>>();
+                    add(Vec::new(), packs.map_err(|error| Error::Unavailable(error.to_string()))?)?;
                 }
             }
         }
@@ -319,13 +329,13 @@ impl Index for ZooKeeper {
     }
 
     async fn ledgers_in(&self, bucket: u64) -> Result<Vec<(LedgerId, Ledger)>, Error> {
-        let dir = &format!("{IDS}/{bucket}");
-        let list = |zk: Client| async move { try_join!(zk.sync(IDS), zk.list_children(dir)) };
-        let ((), nodes) = self.in_turn(list).await?;
+        let mut lists = self.list_in_turn(&[IDS, PACKS].map(|it| format!("{it}/{bucket}"))).await?;
+        let numbers = pack_numbers(lists.split_off(1));
+        let unborn = || Error::Unavailable("no bookie has been started yet".into());
+        let nodes = lists.pop().flatten().ok_or_else(unborn)?;
         let ids = nodes.iter().filter_map(|node| parse_id(node.strip_prefix('L')?));
         let (ids, mut ledgers) = (Vec::from_iter(ids), Vec::new());
         for ids in ids.chunks(NODES_PER_REQUEST) {
-            // It may be another server by now, which must not be behind the first.
             let read = |zk: Client| async move {
                 try_join!(zk.sync(IDS), read_data(&zk, ids.iter().map(|&id| ledger_path(id))))
             };
@@ -333,6 +343,12 @@ impl Index for ZooKeeper {
             let decode =
                 |(&id, node): (_, Option<(Vec<u8>, _)>)| Some((id, Ledger::decode(&node?.0).ok()?));
             ledgers.extend(ids.iter().zip(nodes).filter_map(decode));
+        }
+        for numbers in numbers.chunks(PACKS_PER_REQUEST) {
+            let entries =
+                self.packs(numbers).await?.into_iter().flatten().flat_map(|it| it.entries);
+            let decode = |(_, it): (_, Entry)| Some((it.id, Ledger::decode(&it.metadata).ok()?));
+            ledgers.extend(entries.filter_map(decode));
         }
         Ok(ledgers)
     }
@@ -363,6 +379,20 @@ impl Index for ZooKeeper {
 }
 
 impl ZooKeeper {
+    /// Each step of a long reading may go to another server, which must not be behind the last.
+    async fn list_in_turn(&self, dirs: &[String]) -> Result<Vec<Option<Vec<String>>>, Error> {
+        let list = |zk: Client| async move { try_join!(zk.sync(IDS), read_children(&zk, dirs)) };
+        Ok(self.in_turn(list).await?.1)
+    }
+
+    async fn packs(&self, numbers: &[u64]) -> Result<Vec<Result<Pack, ZkError>>, Error> {
+        let read = |zk: Client| async move {
+            try_join!(zk.sync(IDS), read_data(&zk, numbers.iter().copied().map(pack_path)))
+        };
+        let ((), nodes) = self.in_turn(read).await?;
+        Ok(numbers.iter().zip(nodes).map(|(&number, node)| Pack::new(number, node)).collect())
+    }
+
     /// How many named ledgers have `mark`.
     pub async fn count_marked(&self, mark: Mark) -> Result<u32, Error> {
         self.repeat(|zk| async move {
@@ -373,133 +403,22 @@ impl ZooKeeper {
     }
 }
 
-/// The nodes that exist from the start and for good, parents first.
-pub fn directories() -> impl Iterator<Item = String> {
-    let ids = (0..ID_BUCKETS).map(|bucket| format!("{IDS}/{bucket}"));
-    let names = (0..NAME_BUCKETS).map(|bucket| format!("{NAMES}/{bucket}"));
-    let top = [IDS, TOMBSTONES, NAMES, LOSSES, PROGRESS]
-        .into_iter()
-        .chain(Mark::ALL.map(Mark::directory));
-    top.map(String::from).chain(ids).chain(names)
+fn pack_numbers(buckets: Vec<Option<Vec<String>>>) -> Vec<u64> {
+    buckets.into_iter().flatten().flatten().filter_map(|node| node.parse().ok()).collect()
 }
 
-pub fn ledger_path(id: LedgerId) -> String {
-    format!("{IDS}/{}/L{id}", id.bits() % ID_BUCKETS)
-}
-
-pub fn tombstone_path(id: LedgerId) -> String {
-    format!("{TOMBSTONES}/{id}")
-}
-
-pub fn reservation_path(id: LedgerId) -> String {
-    format!("{IDS}/{}/W{id}", id.bits() % ID_BUCKETS)
-}
-
-fn name_path(name: &str) -> String {
-    format!("{NAMES}/{}/{}", name_bucket(name), escape(name))
-}
-
-pub fn parse_id(text: &str) -> Option<LedgerId> {
-    text.parse().ok().map(LedgerId::new)
-}
-
-fn name_bucket(name: &str) -> u64 {
-    xxh3_64(group(name).unwrap_or(name).as_bytes()) % NAME_BUCKETS
-}
-
-/// Those that may have a name which starts with `prefix`.
-pub(super) fn buckets_of(prefix: &str) -> RangeInclusive<u64> {
-    match group(prefix) {
-        Some(_) => name_bucket(prefix)..=name_bucket(prefix),
-        None => 0..=NAME_BUCKETS - 1,
-    }
-}
-
-/// What comes before the second slash.
-fn group(name: &str) -> Option<&str> {
-    name.match_indices('/').nth(1).map(|(end, _)| &name[..end])
-}
-
-fn escape(name: &str) -> String {
-    name.replace('%', "%25").replace('/', "%2F")
-}
-
-fn unescape(node: &str) -> String {
-    node.replace("%2F", "/").replace("%25", "%")
-}
-
-fn encode(id: LedgerId, mark: Option<Mark>) -> Vec<u8> {
-    [&id.bits().to_be_bytes()[..], &[mark.map_or(0, |mark| mark as u8)]].concat()
-}
-
-fn decode(name: &str, (data, stat): (Vec<u8>, Stat)) -> Result<Binding, ZkError> {
-    let mut data = &data[..];
-    let (Ok(id), Ok(mark)) = (data.try_get_u64(), data.try_get_u8()) else {
-        return Err(ZkError::UnexpectedError(format!("the node of `{name}` is damaged")));
-    };
-    let mark = Mark::ALL.into_iter().find(|it| *it as u8 == mark);
-    Ok(Binding { id: LedgerId::new(id), mark, version: stat.version })
-}
-
-async fn binding(zk: &Client, name: &str) -> Result<Option<Binding>, ZkError> {
-    if_exists(zk.get_data(&name_path(name)).await)?.map(|node| decode(name, node)).transpose()
-}
-
-/// ZooKeeper has no test for absence but to create.
-pub fn require_absent(multi: &mut MultiWriter<'_>, path: &str) -> Result<(), ZkError> {
-    multi.add_create(path, &[], &PERSISTENT)?;
-    multi.add_delete(path, None)
-}
-
-/// Deleting the ledger also makes the transaction fail if the name has been given to another.
-fn unbind(multi: &mut MultiWriter<'_>, name: &str, binding: Binding) -> Result<(), ZkError> {
-    multi.add_delete(&ledger_path(binding.id), None)?;
-    multi.add_create(&tombstone_path(binding.id), &[], &PERSISTENT)?;
-    multi.add_delete(&name_path(name), Some(binding.version))?;
-    change_mark(multi, name, binding.id, binding.mark, None)
-}
-
-/// Creates and deletes the nodes that mirror the mark.
-fn change_mark(
-    multi: &mut MultiWriter<'_>,
-    name: &str,
-    id: LedgerId,
-    before: Option<Mark>,
-    after: Option<Mark>,
-) -> Result<(), ZkError> {
-    let paths = |mark: Mark| {
-        let beside_name = (mark == Mark::Lost).then(|| name_path(name) + LOST_SUFFIX);
-        beside_name.into_iter().chain([format!("{}/{id}", mark.directory())])
-    };
-    if before != after {
-        for path in before.into_iter().flat_map(paths) {
-            multi.add_delete(&path, None)?;
-        }
-        for path in after.into_iter().flat_map(paths) {
-            multi.add_create(&path, name.as_bytes(), &PERSISTENT)?;
-        }
-        if after == Some(Mark::Lost) {
-            add_notice(multi, name)?;
+/// The bucket and the pack of the names that start with `prefix`.
+async fn read_group(zk: &Client, prefix: &str) -> Result<(Option<Vec<String>>, Pack), ZkError> {
+    let (mut multi, number) = (zk.new_multi_reader(), pack_of_name(prefix));
+    multi.add_get_children(&bucket_path(prefix))?;
+    multi.add_get_data(&pack_path(number))?;
+    let (mut bucket, mut pack) = (None, None);
+    for result in multi.commit().await? {
+        match result {
+            MultiReadResult::Children { children } => bucket = Some(children),
+            MultiReadResult::Data { data, stat } => pack = Some((data, stat)),
+            other => _ = absent::<()>(other)?,
         }
     }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn a_name_is_in_the_bucket_of_its_prefix_and_never_passes_for_a_lost_mark(
-            prefix in "[a%]{0,2}/[a%]{0,2}/", rest in "(%|2F|25|lost|/){0,5}",
-        ) {
-            let name = format!("{prefix}{rest}");
-            prop_assert_eq!(name_bucket(&name), name_bucket(&prefix));
-            prop_assert_eq!(&unescape(&escape(&name)), &name);
-            prop_assert!(!escape(&name).ends_with(LOST_SUFFIX) && !escape(&name).contains('/'));
-        }
-    }
+    Ok((bucket, Pack::new(number, pack)?))
 }

@@ -10,11 +10,14 @@
 //! asks another. Nothing is fenced or recovered, since nobody sees a ledger before it is closed.
 
 mod agenda;
+pub(crate) mod binding;
 mod duties;
 mod garbage;
 mod health;
-pub(crate) mod index;
+mod index;
+pub(crate) mod layout;
 mod losses;
+mod pack;
 mod progress;
 mod read;
 mod repair;
@@ -101,9 +104,9 @@ impl NamedLedgers {
         self.index.names(prefix).await
     }
 
-    /// How many requests that takes: one if `prefix` has two slashes, and otherwise enough for all names.
+    /// How many requests that takes, at least: one if `prefix` has two slashes, and otherwise enough for all buckets.
     pub fn requests_to_list(prefix: &str) -> u32 {
-        let requests = index::buckets_of(prefix).count().div_ceil(index::NODES_PER_REQUEST);
+        let requests = layout::buckets_of(prefix).count().div_ceil(index::NODES_PER_REQUEST);
         u32::try_from(requests).unwrap_or(u32::MAX)
     }
 

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::index::{Index, Mark, Publication, Published};
+use super::layout::id_for;
 use super::{ENTRY_BYTES, NamedLedgers};
 use crate::proto::entry::Entry;
 use crate::proto::ledger::{CopyState, Ledger};
@@ -90,10 +91,11 @@ impl NamedLedgers {
             );
         }
 
-        let reservation = match spare {
+        let mut reservation = match spare {
             Some(spare) => spare,
             None => self.reserve().await?,
         };
+        reservation.id = id_for(name, reservation.id);
         let members = self.write_copies(reservation.id, contents, writable).await?;
 
         let addresses = members.iter().map(|member| member.address.clone()).collect();

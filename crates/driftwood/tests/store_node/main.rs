@@ -5,6 +5,7 @@ mod copied_metadata;
 mod damage;
 mod full;
 mod orphans;
+mod packs;
 mod repair;
 mod rig;
 mod seeded;

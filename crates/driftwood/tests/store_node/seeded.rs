@@ -45,6 +45,12 @@ fn check(rig: &Rig, key: &str, possible: &Possible) -> Result<bool> {
 
 fn use_store(rig: &Rig, seed: u64, requests: &AtomicUsize, is_over: &AtomicBool) -> Result<Model> {
     let (mut random, mut model) = (StdRng::seed_from_u64(seed), Model::new());
+    // With so many before them, every other client's names are packed.
+    for n in (0..40).filter(|_| seed % 2 == 1) {
+        let key = format!("test/{seed}/earlier-{n}");
+        let put = || rig.runtime.block_on(rig.store.put(&key, "earlier".into()));
+        wait::until("a write", || Ok(put().is_ok()))?;
+    }
     while !is_over.load(Ordering::Relaxed) {
         let key = format!("test/{seed}/{}", random.random_range(0..KEYS_PER_CLIENT));
         let possible = model.entry(key.clone()).or_default();

@@ -14,7 +14,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use crate::named::index::{ID_BUCKETS, Index, Mark, Publication, Published};
+use crate::named::index::{Index, Mark, Publication, Published};
+use crate::named::layout::{ID_BUCKETS, reservation_of};
 use crate::named::progress::fingerprint;
 use crate::named::{Listed, NamedLedgers};
 use crate::proto::entry::Entry;
@@ -41,7 +42,7 @@ pub struct State {
     pub bucket_latency: Duration,
     names: BTreeMap<String, LedgerId>,
     ledgers: BTreeMap<LedgerId, (Ledger, Version, Option<Mark>)>,
-    reserved: BTreeSet<LedgerId>,
+    reserved: BTreeSet<u64>,
     reports: BTreeMap<Address, (u64, usize)>,
 }
 
@@ -237,9 +238,9 @@ impl World {
             loop {
                 sleep(COLLECTION_PERIOD).await;
                 let State { nodes, ledgers, reserved, .. } = &mut *this.lock();
-                nodes[node]
-                    .entries
-                    .retain(|(id, _), _| ledgers.contains_key(id) || reserved.contains(id));
+                nodes[node].entries.retain(|(id, _), _| {
+                    ledgers.contains_key(id) || reserved.contains(&reservation_of(*id))
+                });
             }
         });
         self.lock().nodes[node].process = Some(process);
@@ -330,18 +331,18 @@ impl Catalog for World {
 #[async_trait]
 impl Index for World {
     async fn reserve(&self, id: LedgerId) -> Result<(), Error> {
-        self.request(|state| _ = state.reserved.insert(id)).await
+        self.request(|state| _ = state.reserved.insert(reservation_of(id))).await
     }
 
     async fn release(&self, id: LedgerId) -> Result<(), Error> {
-        self.request(|state| _ = state.reserved.remove(&id)).await
+        self.request(|state| _ = state.reserved.remove(&reservation_of(id))).await
     }
 
     async fn publish(&self, new: &Publication<'_>) -> Result<Published, Error> {
         let name = new.ledger.label().unwrap();
         let publish = |state: &mut State| {
             let bookies = state.bookies();
-            if !state.reserved.contains(&new.id)
+            if !state.reserved.contains(&reservation_of(new.id))
                 || !new.members.iter().all(|it| bookies.contains(it))
             {
                 return Published::Refused;
@@ -352,8 +353,8 @@ impl Index for World {
             state.unbind(name);
             state.names.insert(name.to_owned(), new.id);
             state.ledgers.insert(new.id, (new.ledger.clone(), Version(0), new.mark));
-            state.reserved.remove(&new.id);
-            state.reserved.insert(new.next);
+            state.reserved.remove(&reservation_of(new.id));
+            state.reserved.insert(reservation_of(new.next));
             Published::Yes
         };
         self.request(publish).await

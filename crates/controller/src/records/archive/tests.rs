@@ -263,11 +263,15 @@ fn a_full_history_names_a_few_hundred_objects_in_a_few_pages() {
 }
 
 #[test]
-#[should_panic = "a known issue"]
-fn expected_failure_the_objects_of_40_000_full_histories_fit_a_heap_of_4_gib() {
-    const HEAP_BYTES_PER_OBJECT: usize = 840;
-    let archive = after_a_week(45_000_000, 2_000_000, 500_000);
-    let layers = BTreeSet::from_iter(archive.checkpoints().flat_map(|it| &it.layers)).len();
-    let objects = layers + archive.segments().count();
-    assert!(40_000 * objects * HEAP_BYTES_PER_OBJECT <= 4 << 30, "a known issue");
+fn the_objects_of_40_000_full_histories_fit_half_of_a_heap_of_4_gib() {
+    // A test in `crates/bookkeeper/src/named/pack.rs` holds an object to this.
+    const HEAP_BYTES_PER_OBJECT: usize = 50;
+    // The objects that are not packed, the packs' own znodes, and the programs' records and pages.
+    const OTHER_BYTES: usize = 131_072 * 1_000 + 65_536 * 400 + 40_000 * 16_000;
+    for (base_bytes, layer_bytes) in [(25_000_000, 200_000), (45_000_000, 2_000_000)] {
+        let archive = after_a_week(base_bytes, layer_bytes, layer_bytes.min(500_000));
+        let layers = BTreeSet::from_iter(archive.checkpoints().flat_map(|it| &it.layers)).len();
+        let objects = layers + archive.segments().count();
+        assert!(40_000 * objects * HEAP_BYTES_PER_OBJECT + OTHER_BYTES <= 2 << 30);
+    }
 }
