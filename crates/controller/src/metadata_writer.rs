@@ -65,9 +65,15 @@ impl MetadataWriter {
     ) -> Result<T, Deposed> {
         let mut work = std::pin::pin!(work);
         loop {
-            match timeout(LEASE_RENEW_EVERY, &mut work).await {
-                Ok(outcome) => return Ok(outcome),
-                Err(_) => self.commit(Vec::new()).await?,
+            if let Ok(outcome) = timeout(LEASE_RENEW_EVERY, &mut work).await {
+                return Ok(outcome);
+            }
+            // The work must go on meanwhile, since the renewal may queue behind its calls.
+            let mut renewal = std::pin::pin!(self.commit(Vec::new()));
+            tokio::select! {
+                biased;
+                renewed = &mut renewal => renewed?,
+                outcome = &mut work => return renewal.await.map(|()| outcome),
             }
         }
     }
@@ -192,16 +198,45 @@ where
 
 #[cfg(test)]
 mod tests {
-    use driftwood_metadata::Memory;
+    use driftwood_metadata::{Memory, Versioned};
 
     use super::*;
     use crate::records::Contact;
 
-    /// A changed lease shows followers that the leader is alive, and the leader that its commit was
-    /// applied.
-    #[tokio::test]
-    async fn every_commit_changes_the_lease() {
-        let metadata = Arc::new(Memory::new());
+    /// Serves one call at a time, in order, as the embedded store does.
+    #[derive(Default)]
+    struct InTurn(Memory, tokio::sync::Mutex<()>);
+
+    #[async_trait::async_trait]
+    impl Metadata for InTurn {
+        async fn get(&self, key: &str) -> Result<Option<Versioned>, Error> {
+            let _turn = self.1.lock().await;
+            self.0.get(key).await
+        }
+
+        async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error> {
+            let _turn = self.1.lock().await;
+            sleep(2 * LEASE_RENEW_EVERY).await;
+            self.0.list(dir).await
+        }
+
+        async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
+            let _turn = self.1.lock().await;
+            self.0.commit(ops).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_renewal_that_queues_behind_the_reading_of_records_does_not_stop_that_reading() {
+        let metadata = Arc::new(InTurn::default());
+        let mut writer = claim(metadata.clone()).await;
+        let read = futures::future::try_join_all(["a", "b"].map(|dir| metadata.list(dir)));
+        let read = timeout(Duration::from_secs(120), writer.keep_lease_during(read)).await;
+        assert!(read.expect("each waits for the other").unwrap().is_ok());
+        assert_eq!(writer.lease.serial, 1);
+    }
+
+    async fn claim(metadata: Arc<dyn Metadata>) -> MetadataWriter {
         let [name, control_address, api_url] = Default::default();
         let holder = Contact { name, control_address, api_url };
         let lease =
@@ -209,8 +244,16 @@ mod tests {
         let claim =
             Op::Put { key: LEASE_KEY.into(), value: encode(&lease), expect: Expect::Absent };
         let version = metadata.commit(vec![claim]).await.unwrap()[0];
-        let mut writer = MetadataWriter::new(metadata.clone(), lease.clone(), version);
-        let mut seen = vec![encode(&lease)];
+        MetadataWriter::new(metadata, lease, version)
+    }
+
+    /// A changed lease shows followers that the leader is alive, and the leader that its commit was
+    /// applied.
+    #[tokio::test]
+    async fn every_commit_changes_the_lease() {
+        let metadata = Arc::new(Memory::new());
+        let mut writer = claim(metadata.clone()).await;
+        let mut seen = vec![encode(&writer.lease)];
         for _ in 0..2 {
             writer.commit(Vec::new()).await.unwrap();
             let stored = metadata.get(LEASE_KEY).await.unwrap().unwrap().value;

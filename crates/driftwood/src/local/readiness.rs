@@ -21,7 +21,6 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// For programs to recover and the journal to be repaired, once every node serves.
 const GREEN_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_STATUS_EVERY: Duration = Duration::from_millis(100);
-const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// Each poll costs every server a handshake, while it is busy starting.
 const POLL_TLS_EVERY: Duration = Duration::from_millis(100);
@@ -42,8 +41,8 @@ pub async fn wait_until_serving(
         // Other commands may be starting other nodes.
         let cluster = ClusterFile::read(dir)?.context("cluster.json was deleted")?;
         let security = Security::load(cluster.certs(dir).as_deref(), false)?;
-        let snapshot =
-            Snapshot::take(&cluster, security.for_stores_only(cluster.tls_for_stores_only)).await;
+        let security = security.for_stores_only(cluster.tls_for_stores_only);
+        let snapshot = Snapshot::take(&cluster, security, probe::patience(began)).await;
         let (mut laggard, mut lacking) = (None, None);
         for node in started.iter_mut() {
             if let Some(status) = node.exit_status() {
@@ -96,10 +95,11 @@ struct Snapshot<'a> {
 }
 
 impl<'a> Snapshot<'a> {
-    async fn take(cluster: &'a ClusterFile, security: Security) -> Self {
+    async fn take(cluster: &'a ClusterFile, security: Security, limit: Duration) -> Self {
         let network = &*security.server_network();
-        let mode =
-            async |node: &'a Node| (&*node.name, metadata::mode(network, &node.address(0)).await);
+        let mode = async |node: &'a Node| {
+            (&*node.name, metadata::mode_within(network, &node.address(0), limit).await)
+        };
         let modes = join_all(running(cluster, Role::Metadata).map(mode)).await;
         let tls = security.tls().map(|tls| tls.to_controllers()).unwrap_or_default();
         let members = async |node: &Node| {
@@ -107,7 +107,7 @@ impl<'a> Snapshot<'a> {
             let api = format!("{}://{}", security.http_scheme(), node.address(0));
             let client = Client::new(vec![api], Some(cluster.token.clone()));
             let client = client.with_tls(&tls).with_node_key(Some(cluster.shared_key()));
-            timeout(ANSWER_WITHIN, client.nodes()).await.ok()?.ok()
+            timeout(limit, client.nodes()).await.ok()?.ok()
         };
         let answers = join_all(running(cluster, Role::Controller).map(members)).await;
         Self { cluster, security, modes, members: answers.into_iter().flatten().next() }

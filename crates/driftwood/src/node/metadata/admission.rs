@@ -24,7 +24,7 @@ use std::time::Duration;
 use driftwood_controller::note_disks;
 use driftwood_metadata::{Metadata, ZooKeeper};
 use driftwood_protocol::ClusterId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::check::Damage;
@@ -53,11 +53,11 @@ pub(super) async fn wait(
     is_marked: bool,
     security: &Security,
 ) -> anyhow::Result<Admission> {
-    let network = &*security.server_network();
+    let (network, began) = (&*security.server_network(), Instant::now());
     let others_serve = async {
         loop {
             commit_through(ensemble.others(), security).await;
-            if ask_peers(network, ensemble).await == [Some(Peer::Voting(cluster)); 2] {
+            if ask_peers(network, ensemble, began).await == [Some(Peer::Voting(cluster)); 2] {
                 return Admission::OthersServe;
             }
             sleep(POLL_EVERY).await;
@@ -65,7 +65,7 @@ pub(super) async fn wait(
     };
     let find_behind = async {
         loop {
-            let peers = ask_peers(network, ensemble).await;
+            let peers = ask_peers(network, ensemble, began).await;
             refuse_strangers(cluster, ensemble, peers)?;
             // In a new cluster, the others learn the id only while all three wait.
             let all_know = peers.iter().all(|peer| peer.and_then(Peer::cluster) == Some(cluster));

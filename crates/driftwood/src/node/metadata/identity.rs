@@ -12,13 +12,14 @@ use std::path::Path;
 use anyhow::Context;
 use driftwood_net::Network;
 use driftwood_protocol::ClusterId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use super::config::Ensemble;
 use super::disk::Disk;
 use super::peers::{POLL_EVERY, Peer};
 use crate::node::membership::marks;
+use crate::probe;
 use crate::report::failure;
 
 const FOUNDER: usize = 3;
@@ -39,9 +40,13 @@ pub(super) fn remember(disk: &Disk, cluster: ClusterId) -> anyhow::Result<()> {
     marks::write(disk.dir(), cluster).context("cannot write the cluster's id")
 }
 
-pub(super) async fn ask_peers(network: &dyn Network, ensemble: &Ensemble) -> [Option<Peer>; 2] {
-    let [first, second] = ensemble.others();
-    tokio::join!(Peer::ask(network, &first), Peer::ask(network, &second)).into()
+pub(super) async fn ask_peers(
+    network: &dyn Network,
+    ensemble: &Ensemble,
+    asking_since: Instant,
+) -> [Option<Peer>; 2] {
+    let ([first, second], limit) = (ensemble.others(), probe::patience(asking_since));
+    tokio::join!(Peer::ask(network, &first, limit), Peer::ask(network, &second, limit)).into()
 }
 
 /// Finds the cluster of a node whose disk has no mark. If that cluster is being made, the disk is
@@ -53,8 +58,10 @@ pub(super) async fn learn(
     is_empty: bool,
     fingerprint: Option<&Path>,
 ) -> anyhow::Result<ClusterId> {
+    let began = Instant::now();
     loop {
-        let peers: Vec<_> = ask_peers(network, ensemble).await.into_iter().flatten().collect();
+        let peers: Vec<_> =
+            ask_peers(network, ensemble, began).await.into_iter().flatten().collect();
         let is_new = is_empty && peers.iter().filter(|it| it.is_waiting_empty()).count() == 2;
         let mut named = peers.iter().filter_map(|peer| peer.cluster());
         let cluster = match (named.next(), named.next()) {

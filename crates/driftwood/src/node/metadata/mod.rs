@@ -22,6 +22,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use driftwood_net::Listener;
 use driftwood_protocol::ClusterId;
+use tokio::time::Instant;
 use tracing::{info, warn};
 
 use self::admission::Admission;
@@ -31,6 +32,7 @@ use self::disk::{Disk, Progress};
 use self::fingerprint::DiskFingerprint;
 use self::heap::Heap;
 pub use self::mode::mode;
+pub(crate) use self::mode::mode_within;
 use self::peers::Rank;
 pub use self::peers::cluster_of;
 pub(super) use self::peers::{DAMAGED, disk_of, has_no_data};
@@ -159,7 +161,7 @@ impl Args {
         identity::refuse_strangers(
             cluster,
             ensemble,
-            identity::ask_peers(network, ensemble).await,
+            identity::ask_peers(network, ensemble, Instant::now()).await,
         )?;
         identity::remember(disk, cluster)?;
         if let Some(fingerprint) = fingerprint {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use driftwood_net::Network;
 
@@ -13,7 +14,15 @@ const LISTENING: &str = "0A";
 /// What the node at `address` says it is: `leader`, `follower`, or `waiting` for admission. One
 /// that is in an election says nothing.
 pub async fn mode(network: &dyn Network, address: &str) -> Option<String> {
-    let report = probe::ask(network, address, "srvr").await?;
+    mode_within(network, address, probe::TIMEOUT).await
+}
+
+pub(crate) async fn mode_within(
+    network: &dyn Network,
+    address: &str,
+    limit: Duration,
+) -> Option<String> {
+    let report = probe::ask_within(network, address, "srvr", limit).await?;
     if let Some(mode) = report.lines().find_map(|line| line.strip_prefix("Mode: ")) {
         return Some(mode.to_owned());
     }

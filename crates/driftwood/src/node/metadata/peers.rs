@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use driftwood_net::{Listener, Network};
+use driftwood_net::{Listener, Network, Socket};
 use driftwood_protocol::ClusterId;
+use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
@@ -16,7 +17,7 @@ use crate::probe;
 pub const DAMAGED: &str = "\nDamaged: ";
 
 pub(super) const POLL_EVERY: Duration = Duration::from_millis(50);
-const QUERY_TIMEOUT: Duration = Duration::from_millis(200);
+const CALLERS_MAX: usize = 256;
 /// ZooKeeper knows nothing of clusters, and without a quorum answers little but `envi`, which lists
 /// some of Java's properties. So one that it has no use for carries the id.
 const PROPERTY: &str = "user.name=cluster-";
@@ -40,8 +41,8 @@ pub(super) enum Peer {
 }
 
 impl Peer {
-    pub async fn ask(network: &dyn Network, address: &str) -> Option<Self> {
-        Self::parse(&probe::ask(network, address, "envi").await?)
+    pub async fn ask(network: &dyn Network, address: &str, limit: Duration) -> Option<Self> {
+        Self::parse(&probe::ask_within(network, address, "envi", limit).await?)
     }
 
     pub fn cluster(self) -> Option<ClusterId> {
@@ -74,7 +75,7 @@ impl Peer {
 
 /// The cluster of the metadata node at `address`, if it says.
 pub async fn cluster_of(network: &dyn Network, address: &str) -> Option<ClusterId> {
-    Peer::ask(network, address).await?.cluster()
+    Peer::ask(network, address, probe::TIMEOUT).await?.cluster()
 }
 
 /// If ZooKeeper runs at `address`, the id of its directory, if it says.
@@ -117,11 +118,14 @@ pub(super) async fn answer(
     rank: Result<Rank, &Damage>,
     cluster: Option<ClusterId>,
 ) -> Infallible {
-    loop {
-        let Ok(mut socket) = port.accept().await else {
-            sleep(POLL_EVERY).await;
-            continue;
-        };
+    let accept = async |port: &mut dyn Listener| loop {
+        match port.accept().await {
+            Ok(socket) => return socket,
+            Err(_) => sleep(POLL_EVERY).await,
+        }
+    };
+    let callers = stream::unfold(port, async |port| Some((accept(port).await, port)));
+    let answer = async |mut socket: Socket| {
         // ZooKeeper's clients come here too, and are hung up on.
         let exchange = async {
             let mut question = [0; 4];
@@ -131,12 +135,16 @@ pub(super) async fn answer(
             }
             socket.writer.shutdown().await
         };
-        let _ = timeout(QUERY_TIMEOUT, exchange).await;
-    }
+        let _ = timeout(probe::PATIENCE_MAX, exchange).await;
+    };
+    callers.for_each_concurrent(CALLERS_MAX, answer).await;
+    unreachable!("callers never end")
 }
 
 #[cfg(test)]
 mod tests {
+    use driftwood_net::Tcp;
+
     use super::*;
 
     fn rank(epoch: u64, zxid: u64, id: usize) -> Rank {
@@ -152,6 +160,24 @@ mod tests {
                 Some(Peer::Waiting(Some(rank(3, 0x3_0000_00ab, 2)), cluster))
             );
             assert!((0..report.len()).all(|cut| Peer::parse(&report[..cut]).is_none()));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_is_slow_to_ask_is_answered_and_holds_up_no_other() {
+        let mut port = Tcp.listen("127.0.0.1:0").await.unwrap();
+        let address = format!("127.0.0.1:{}", port.port());
+        let call = async {
+            let mut slow = Tcp.connect(&address).await.unwrap();
+            assert!(Peer::ask(&Tcp, &address, probe::PATIENCE_MAX).await.is_some());
+            slow.writer.write_all(b"envi").await.unwrap();
+            let mut report = String::new();
+            slow.reader.read_to_string(&mut report).await.unwrap();
+            assert!(Peer::parse(&report).is_some());
+        };
+        tokio::select! {
+            never = answer(&mut *port, Ok(rank(1, 1, 1)), None) => match never {},
+            () = call => {}
         }
     }
 
