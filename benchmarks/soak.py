@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Runs a replicated cluster on this machine for hours, and says whether everything in it levels off.
+"""Runs a replicated cluster on this machine under faults, and judges every disk, memory and kind of znode in it.
 
 All programs keep a history. One lab streams throughout. Others come and go, each with a new module and new programs. Nodes are killed, wiped
 and paused, and executors with new names join and leave. The first node of each role is only ever paused, because
-a restart would hide a leak. It exits with 1 if a promise is broken or anything keeps growing.
+a restart would hide a leak. It exits with 1 if a promise is broken, or anything passes its bound or keeps growing.
+`soak_bounds.py` has the bounds, and shortens two sets that would take hours to fill. 25 minutes are enough for a verdict.
 """
 
 import argparse
@@ -15,7 +16,6 @@ import re
 import shutil
 import signal
 import socket
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -24,16 +24,13 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from urllib.request import urlopen
+
+from soak_bounds import JAVA, SETTINGS, ZNODES, Bound, ZooKeeper, bound_of_node, verdict
 
 ROOT = Path(__file__).resolve().parent.parent
 SAMPLE_EVERY_S, FAULT_EVERY_S, VISIT_S = 5, 20, 45
-# An app cannot be deleted, so the visiting labs share a few names.
-APPS = 3
-# A size has levelled off unless it rose by both this share and this much.
-GROWTH_SHARE, GROWTH_MB = 0.05, 10
-# An empty cluster has thousands of znodes, so a share of them would hide one that each boot leaves.
-GROWTH_ZNODES = 20
+# Counting a live heap takes a full collection.
+HEAP_EVERY_S = 45
 # The end of a run that has failed or been interrupted.
 ABANDONED = 0
 
@@ -58,6 +55,10 @@ def send(node, what):
             os.kill(pid, what)
 
 
+def is_spared(node):
+    return node["name"].endswith("-0") or node["role"] == "anchor"
+
+
 def free_address():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -68,6 +69,7 @@ class Soak:
         self.args, self.directory = args, directory
         self.end = time.time() + args.minutes * 60
         self.series, self.counts, self.failures = defaultdict(list), defaultdict(int), []
+        self.bounds = {}
 
     def goes_on(self, after_s=0):
         time.sleep(max(0, min(after_s, self.end - time.time())))
@@ -122,7 +124,8 @@ class Soak:
             if not self.goes_on(after_s=SAMPLE_EVERY_S if visit else FAULT_EVERY_S):
                 return
             # A custom section called `x` makes it a module that the cluster has not seen.
-            module, app = self.directory / "visitor.wasm", f"visitor{visit % APPS}"
+            # They share one app, whose ten revisions are all there after ten visits.
+            module, app = self.directory / "visitor.wasm", "visitor"
             module.write_bytes(harness.read_bytes() + b"\0\x0a\x01x" + visit.to_bytes(8, "little"))
             self.play(app, VISIT_S, "--module", module, "--seed", str(visit))
             for program in json.loads(self.driftwood("ps", "--json").stdout or "[]"):
@@ -156,8 +159,7 @@ class Soak:
         draw = random.Random(self.args.seed)
         while self.goes_on(after_s=FAULT_EVERY_S):
             node = draw.choice(self.cluster()["nodes"])
-            is_spared = node["name"].endswith("-0") or node["role"] == "anchor"
-            action = "pause" if is_spared else draw.choice(["pause", "kill", "kill", "wipe"])
+            action = "pause" if is_spared(node) else draw.choice(["pause", "kill", "kill", "wipe"])
             print(f"{time.strftime('%T')} {action} {node['name']}", file=sys.stderr, flush=True)
             send(node, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
             time.sleep(draw.uniform(0.5, 5))
@@ -169,19 +171,33 @@ class Soak:
                 self.insist("up", "--detach", "--only", node["name"])
             self.counts["faults"] += 1
 
+    def note(self, name, value, bound):
+        self.series[name].append(value)
+        self.bounds[name] = bound
+
     def sample(self):
         while self.goes_on(after_s=SAMPLE_EVERY_S):
-            znodes = []
-            for node in self.cluster()["nodes"]:
+            nodes = self.cluster()["nodes"]
+            for node in nodes:
                 own, *others = map(anonymous_mb, family(node["pid"]))
                 du = subprocess.run(["du", "-sk", node["dir"]], capture_output=True, text=True).stdout
                 figures = {"memory": own, "children's memory": sum(others), "disk": int(du.split()[0]) / 1000 if du else 0}
                 for what, mb in figures.items():
-                    self.series[f"{node['name']} {what}, MB"].append(mb)
-                if node["role"] == "metadata":
-                    with suppress(OSError), urlopen(f"{node['metrics']}/metrics", timeout=2) as page:
-                        znodes += map(int, re.findall(r"(?m)^driftwood_metadata_znodes (\d+)", page.read().decode()))
-            self.series["ZooKeeper's nodes"] += [max(znodes)] if znodes else []
+                    self.note(f"{node['name']} {what}, MB", mb, bound_of_node(node["role"], what, not is_spared(node)))
+            for node in filter(lambda it: it["role"] == "metadata", nodes):
+                with suppress(OSError):
+                    counts = ZooKeeper(node["ports"][0], self.directory / "certs/store-0").count_by_kind()
+                    for kind, count in counts.items():
+                        self.note(f"znodes in {kind}", count, ZNODES.get(kind, Bound()))
+                    break
+
+    def sample_heaps(self):
+        while self.goes_on(after_s=HEAP_EVERY_S):
+            for node in filter(lambda it: it["role"] in JAVA and is_spared(it), self.cluster()["nodes"]):
+                with suppress(subprocess.SubprocessError, ValueError):
+                    command = ["jcmd", str(node["pid"]), "GC.class_histogram"]
+                    total = subprocess.run(command, capture_output=True, check=True, timeout=20).stdout.split()[-1]
+                    self.note(f"{node['name']} live heap, MB", int(total) / 1e6, Bound())
 
     def run(self):
         def until_failure(job):
@@ -191,7 +207,7 @@ class Soak:
                 self.failures.append(f"{job.__name__}: {error!r}")
                 self.end = ABANDONED
 
-        jobs = [self.stream, self.send_visitors, self.lend_executors, self.harm, self.sample]
+        jobs = [self.stream, self.send_visitors, self.lend_executors, self.harm, self.sample, self.sample_heaps]
         with ThreadPoolExecutor(len(jobs)) as pool:
             try:
                 list(pool.map(until_failure, jobs))
@@ -199,21 +215,18 @@ class Soak:
                 self.end = ABANDONED
 
 
-def judge(series, hours):
-    """Prints the median of each quarter of the run, and returns what kept growing after the first."""
-    growing = []
-    print(f"{'':36}{'quarter 1':>10}{2:8}{3:8}{4:8}  an hour")
-    for name, values in series.items():
+def judge(series, bounds, hours):
+    """Prints the median of each quarter of the run, and returns what passed its bound or kept growing after the first."""
+    wrong = []
+    print(f"{'':38}{'quarter 1':>10}{2:8}{3:8}{4:8}  an hour    peak   bound")
+    for name, values in sorted(series.items()):
         if len(values) < 4 or max(values) < 1:
             continue
-        quarters = [statistics.median(values[len(values) * it // 4 : len(values) * (it + 1) // 4]) for it in range(4)]
-        _, second, third, last = quarters
-        allowed = max(second * GROWTH_SHARE, GROWTH_MB) if name.endswith("MB") else GROWTH_ZNODES
-        grows = second < third < last and last - second > allowed
-        growing += [name] if grows else []
-        cells = "".join(f"{it:8.0f}" for it in quarters)
-        print(f"{name:38}{cells}{(last - second) / (hours / 2):+9.0f}{'  GROWS' if grows else ''}")
-    return growing
+        quarters, problem = verdict(name, values, bounds[name])
+        wrong += [name] if problem else []
+        cells, rise = "".join(f"{it:8.0f}" for it in quarters), (quarters[3] - quarters[1]) / (hours / 2)
+        print(f"{name:40}{cells}{rise:+9.0f}{max(values):8.0f}{bounds[name].most:8.0f}  {problem}")
+    return wrong
 
 
 def main():
@@ -224,6 +237,7 @@ def main():
     parser.add_argument("--binaries", type=lambda it: Path(it).absolute(), default=ROOT / "target/release")
     parser.add_argument("--samples", type=Path, metavar="FILE.json", help="write every sample here")
     args = parser.parse_args()
+    os.environ.update(SETTINGS)
     (ROOT / "target/lab").mkdir(parents=True, exist_ok=True)
     soak = Soak(args, Path(tempfile.mkdtemp(prefix="soak-", dir=ROOT / "target/lab")))
     try:
@@ -233,16 +247,17 @@ def main():
         soak.driftwood("down")
     if args.samples:
         args.samples.write_text(json.dumps(soak.series))
-    growing = judge(soak.series, args.minutes / 60)
+    wrong = judge(soak.series, soak.bounds, args.minutes / 60)
     print(", ".join(f"{count} {what}" for what, count in soak.counts.items()))
-    if not soak.series["ZooKeeper's nodes"]:
-        soak.failures.append("no metadata node said how many znodes it has")
+    for name in ["znodes in /named/tombstones", "znodes in /driftwood/:receipts", "metadata-0 live heap, MB"]:
+        if not any(soak.series[name]):
+            soak.failures.append(f"not measured: {name}")
     if soak.failures:
         sys.exit("\n".join([*soak.failures, f"FAILED: the logs are in {soak.directory}"]))
     shutil.rmtree(soak.directory)
-    if growing:
-        sys.exit(f"no promise broken, but {len(growing)} figures are still growing")
-    print("no promise broken, and everything levelled off")
+    if wrong:
+        sys.exit(f"no promise broken, but {len(wrong)} figures are over their bounds or still growing")
+    print("no promise broken, and everything has levelled off or is within its bound")
 
 
 main()

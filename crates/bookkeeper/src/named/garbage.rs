@@ -26,8 +26,6 @@ use crate::provenance::GONE_BACK;
 use crate::zookeeper::{INSTANCE, applied, if_exists, read_data};
 use crate::{Error, LedgerId, ZooKeeper};
 
-/// The newest tombstones stay, for nodes that are away.
-const TOMBSTONES_KEPT: usize = 16_384;
 /// Any stays for long enough that each node that is up has collected several times.
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(90);
 /// Each file is looked up so many times in an orphan's grace.
@@ -38,6 +36,7 @@ const SLICES: u64 = PACK_COUNT;
 /// One store node's view of the index, from one collection to the next.
 pub struct Garbage {
     orphan_grace: Duration,
+    tombstones_kept: usize,
     /// Since when each has been missing, whenever it was looked up.
     orphans: BTreeMap<LedgerId, Instant>,
     tombstones: BTreeMap<LedgerId, Instant>,
@@ -56,11 +55,28 @@ struct Plan {
 }
 
 impl Garbage {
+    /// So many of the newest tombstones stay, for nodes that are away.
+    pub const TOMBSTONES_KEPT: usize = 16_384;
+
     /// Orphans are kept for `orphan_grace`.
     pub fn new(orphan_grace: Duration) -> Self {
         let (orphans, tombstones, next_slice, cleared_buckets) = Default::default();
-        let looked_at = Instant::now();
-        Self { orphan_grace, orphans, tombstones, next_slice, looked_at, cleared_buckets }
+        let (tombstones_kept, looked_at) = (Self::TOMBSTONES_KEPT, Instant::now());
+        Self {
+            orphan_grace,
+            tombstones_kept,
+            orphans,
+            tombstones,
+            next_slice,
+            looked_at,
+            cleared_buckets,
+        }
+    }
+
+    /// The same with another number of tombstones to keep.
+    #[must_use]
+    pub fn keeping(self, tombstones_kept: usize) -> Self {
+        Self { tombstones_kept, ..self }
     }
 
     /// Those of `on_disk`, which a bookie of `cluster` had files of before this call, that may go.
@@ -135,7 +151,7 @@ impl Garbage {
         let old_orphans = self.orphans.iter().filter(|(_, at)| now - **at >= self.orphan_grace);
         let mut tombstones = Vec::from_iter(self.tombstones.iter().map(|(&id, &at)| (at, id)));
         tombstones.sort_unstable();
-        tombstones.truncate(tombstones.len().saturating_sub(TOMBSTONES_KEPT));
+        tombstones.truncate(tombstones.len().saturating_sub(self.tombstones_kept));
         tombstones.retain(|(at, _)| now - *at >= TOMBSTONE_AGE_MIN);
         Plan {
             deleted,
@@ -277,6 +293,6 @@ mod tests {
         };
         assert_eq!(dropped(5..6, Duration::ZERO), []);
         assert_eq!(dropped(5..6, GRACE), []);
-        assert_eq!(dropped(0..TOMBSTONES_KEPT as u64 + 2, GRACE), [LedgerId::new(5)]);
+        assert_eq!(dropped(0..Garbage::TOMBSTONES_KEPT as u64 + 2, GRACE), [LedgerId::new(5)]);
     }
 }

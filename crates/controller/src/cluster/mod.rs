@@ -165,6 +165,8 @@ pub struct Policy {
     pub restated_per_tick: usize,
     /// How much of the time between two ticks the leader may spend on nodes' lists. It reads at least one.
     pub lists_share: Duration,
+    /// How many receipts of each kind of command it keeps, by which it knows a command that is repeated.
+    pub receipts_kept: u32,
 }
 
 impl Default for Policy {
@@ -175,6 +177,7 @@ impl Default for Policy {
             trust_metadata: false,
             restated_per_tick: 2_000,
             lists_share: TICK / 2,
+            receipts_kept: teams::receipts::RING_SLOTS,
         }
     }
 }

@@ -90,6 +90,10 @@ pub struct Args {
     // It gets a cluster going again once records are known to be lost for good, and is for that one start.
     // See `journal/bugs/data-was-deleted-on-one-servers-word.md`.
     trust_metadata: bool,
+    // Fewer let a soak see them level off. See `journal/a-soak-by-bounds.md`.
+    #[arg(long, env = "DRIFTWOOD_RECEIPTS_KEPT", hide = true)]
+    #[arg(default_value_t = Policy::default().receipts_kept)]
+    receipts_kept: u32,
 }
 
 /// The API has threads of its own. On the controller's, its handshakes and long answers would keep the leader from its
@@ -233,6 +237,7 @@ impl Args {
                 evict_after: Duration::from_millis(self.evict_after_ms),
                 rebalance: !self.no_rebalance,
                 trust_metadata: self.trust_metadata,
+                receipts_kept: self.receipts_kept,
                 ..Policy::default()
             },
             vault: self.vault()?,

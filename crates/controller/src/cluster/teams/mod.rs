@@ -3,7 +3,7 @@
 mod audit_log;
 mod once;
 mod quotas;
-mod receipts;
+pub(super) mod receipts;
 mod scope;
 mod tokens;
 mod turns;
@@ -153,7 +153,8 @@ impl Cluster {
                 let serial = self.teams.audit_log.last_serial();
                 let made = goal.as_ref().map_or(0, |goal| self.made_for(goal));
                 let receipt = Receipt { serial, made, was_refused: goal.is_err(), ..receipt };
-                self.teams.receipts.add(ring, receipt, changed, &mut self.unsaved);
+                let kept = self.leader.policy.receipts_kept;
+                self.teams.receipts.add(ring, kept, receipt, changed, &mut self.unsaved);
             }
         }
         goal

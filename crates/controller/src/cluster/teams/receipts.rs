@@ -11,7 +11,7 @@ use crate::records::{Key, Receipt};
 use crate::view::AuditEntry;
 
 /// Each [`Ring`] has its own, so that a flood of one kind of command pushes out no other.
-const RING_SLOTS: u32 = 16_384;
+pub const RING_SLOTS: u32 = 16_384;
 /// With more, a record could outgrow a commit. Further receipts are saved no later than it.
 const PER_RECORD_MAX: usize = 256;
 
@@ -60,16 +60,18 @@ impl Receipts {
         self.by_target.extend(Receipt::of_level_3(entry).map(|it| ((it.target, it.serial), it)));
     }
 
-    /// `changed` has the records that the try has changed so far.
+    /// `changed` has the records that the try has changed so far. Only the first `kept` of the ring's slots are used.
     pub fn add(
         &mut self,
         ring: Ring,
+        kept: u32,
         receipt: Receipt,
         changed: BTreeSet<Key>,
         unsaved: &mut Unsaved,
     ) {
         let last = self.newest.get(&(ring as u32));
-        let slot = ring as u32 * RING_SLOTS + last.map_or(0, |(_, it)| (it + 1) % RING_SLOTS);
+        let next = last.map_or(0, |(_, it)| (it % RING_SLOTS + 1) % kept.clamp(1, RING_SLOTS));
+        let slot = ring as u32 * RING_SLOTS + next;
         let displaced = self.slots.get(&slot).map_or(0, |it| it.serial);
         let forgotten_until = self.unknown_until().max(displaced);
         self.save(slot, Receipt { forgotten_until, ..receipt }, changed, unsaved);
@@ -164,7 +166,7 @@ mod tests {
     fn add(receipts: &mut Receipts, serial: u64, target: u64) {
         let mut unsaved = Unsaved::new(Default::default(), Duration::ZERO);
         let receipt = Receipt { serial, target, call: 1, ..Receipt::default() };
-        receipts.add(Ring::Cluster, receipt, BTreeSet::new(), &mut unsaved);
+        receipts.add(Ring::Cluster, RING_SLOTS, receipt, BTreeSet::new(), &mut unsaved);
     }
 
     fn entry(serial: u64, call: &str) -> AuditEntry {

@@ -18,8 +18,7 @@ use crate::node::bookie::Disk;
 /// Each collection lists all ledgers in ZooKeeper.
 const PERIOD: Duration = Duration::from_secs(20);
 
-pub async fn keep_collected(catalog: &ZooKeeper, dir: &Path, orphan_grace_ms: u64) -> Infallible {
-    let mut garbage = Garbage::new(Duration::from_millis(orphan_grace_ms));
+pub async fn keep_collected(catalog: &ZooKeeper, dir: &Path, mut garbage: Garbage) -> Infallible {
     loop {
         if let Err(error) = collect(catalog, &Disk::new(dir), &mut garbage).await {
             warn!(%error, "cannot free the space of deleted objects for now");

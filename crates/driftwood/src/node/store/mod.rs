@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use driftwood_bookkeeper::Garbage;
 use driftwood_checkpoint::store_nodes;
 use driftwood_tls::Role;
 use tokio::time::sleep;
@@ -84,8 +85,9 @@ impl Args {
         let catalog = self.bookie.catalog(security)?.for_named_ledgers();
         let server = |address, catalog| Server::Store { address, catalog };
         let orphan_grace_ms = self.bookie.orphan_grace_ms;
-        let make_room =
-            async |catalog: &_, dir: &_| keep_collected(catalog, dir, orphan_grace_ms).await;
+        let make_room = async |catalog: &_, dir: &_| {
+            keep_collected(catalog, dir, Garbage::new(Duration::from_millis(orphan_grace_ms))).await
+        };
         let mut bookie = self.bookie.register(Role::Store, catalog, server, make_room, security)?;
         // BookKeeper would look for the log that it believes to have written.
         bookie.discard_write_ahead_log()?;
@@ -120,6 +122,9 @@ pub struct Repairer {
     address: String,
     #[arg(long)]
     orphan_grace_ms: u64,
+    // Fewer let a soak see them level off. See `journal/a-soak-by-bounds.md`.
+    #[arg(long, env = "DRIFTWOOD_TOMBSTONES_KEPT", default_value_t = Garbage::TOMBSTONES_KEPT)]
+    tombstones_kept: usize,
     #[command(flatten)]
     scrub: Scrub,
 }
@@ -132,10 +137,12 @@ impl Repairer {
         membership::stay_with(cluster.parse()?);
         let ledgers = store_nodes(&self.store, security.tls()).context("bad --store")?;
         let scrub_pause = Duration::from_millis(self.scrub.scrub_pause_ms);
+        let garbage = Garbage::new(Duration::from_millis(self.orphan_grace_ms));
+        let garbage = garbage.keeping(self.tombstones_kept);
         block_on(async {
             tokio::select! {
                 never = ledgers.keep_repaired(&self.address, scrub_pause) => match never {},
-                never = keep_collected(ledgers.catalog(), &self.dir, self.orphan_grace_ms) => match never {},
+                never = keep_collected(ledgers.catalog(), &self.dir, garbage) => match never {},
                 never = keep_counting(ledgers.catalog(), &cluster, &self.address, disk.count_file()) => match never {},
                 never = send_heartbeats() => match never {},
             }
