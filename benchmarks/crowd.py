@@ -5,12 +5,13 @@
     unshare --net benchmarks/crowd.py target/release/driftwood target/release/examples/crowd
 
 The three share one core, and speak TLS. Executors store checkpoints calmly, then far too fast, and then calmly again.
-Store nodes repair and collect garbage, and a leader deletes and commits. It exits with 1 unless the calm returns.
+In the middle of that comes an election. Store nodes repair and collect garbage, and a leader deletes and commits. It exits with 1 unless the calm returns.
 """
 
 import argparse
 import os
 import re
+import signal
 import socket
 import ssl
 import subprocess
@@ -54,6 +55,14 @@ class Rig:
     def throttle(self) -> None:
         for server in self.servers:
             subprocess.run(["taskset", "-apc", str(self.cores[0]), str(server.pid)], check=True, capture_output=True)
+
+    def depose(self) -> None:
+        """Freezes the node that leads until the others have left it, so that every client loses its session."""
+        for host, server in zip(HOSTS, self.servers):
+            if re.findall(r"- (LEADING|FOLLOWING)", (self.folder / f"{host}.log").read_text())[-1] == "LEADING":
+                server.send_signal(signal.SIGSTOP)
+                time.sleep(2)
+                return server.send_signal(signal.SIGCONT)
 
     def start_client(self, role: str, number: int) -> subprocess.Popen[bytes]:
         self.offsets[self.folder / f"{role}-{number}.log"] = 0
@@ -104,7 +113,7 @@ class Rig:
     def play(self, objects_per_s: int, seconds: int) -> bool:
         """Returns whether the last row was calm."""
         self.set_pace(objects_per_s)
-        before = self.counters()
+        before, is_calm = self.counters(), False
         for _ in range(seconds // ROW_S):
             began = time.time()
             time.sleep(ROW_S)
@@ -117,7 +126,8 @@ class Rig:
             times = f"{commits[len(commits) // 2]:9.2f}{commits[-1]:9.2f}"
             print(f"{objects_per_s:9}{rates}{writes / took:9.0f}{dials:9}{self.elections():10}{times}", flush=True)
             before |= after
-        return commits[-1] < 1 and not events["failed"] and len(events["stored"]) / took > 0.8 * objects_per_s
+            is_calm = commits[-1] < 1 and not events["failed"] and len(events["stored"]) / took > 0.8 * objects_per_s
+        return is_calm
 
 
 def main() -> None:
@@ -153,7 +163,9 @@ def main() -> None:
         rig.events()
         print("  offered   stored  deleted   failed   writes sessions elections   commit, s: median, worst")
         rig.play(args.calm, args.seconds[0])
-        rig.play(args.surge, args.seconds[1])
+        rig.play(args.surge, args.seconds[1] // 2)
+        rig.depose()
+        rig.play(args.surge, args.seconds[1] // 2)
         is_calm = rig.play(args.calm, args.seconds[2])
     sys.exit(0 if is_calm else "it has not recovered")
 

@@ -25,8 +25,9 @@ const ELECTION: Duration = Duration::from_secs(3);
 const FAST_REDIAL: Duration = Duration::from_millis(30);
 const BULK_REDIAL: Duration = Duration::from_millis(100);
 const SLOW_REDIAL: Duration = Duration::from_millis(300);
-/// A server that was slow to refuse is busy, and is left alone for as long again, up to this.
-const BUSY_REDIAL_MAX: Duration = Duration::from_secs(1);
+/// A server that was slow to refuse is busy, and is left alone for twice as long, up to this.
+const BUSY_REDIAL_MAX: Duration = Duration::from_millis(500);
+const BULK_BUSY_REDIAL_MAX: Duration = Duration::from_secs(4);
 
 static REQUIREMENT: OnceLock<Requirement> = OnceLock::new();
 
@@ -87,9 +88,9 @@ impl Dialler {
     async fn dial(&self, server: &str) -> Connection {
         let (began, tls) = (Instant::now(), self.tls.as_ref());
         let mut patience = if tls.is_some() { SILENCE_TIMEOUT } else { PLAIN_DIAL_TIMEOUT };
-        let (session_timeout, early_pause) = match self.is_bulk {
-            true => (BULK_SESSION_TIMEOUT, BULK_REDIAL),
-            false => (SESSION_TIMEOUT, FAST_REDIAL),
+        let (session_timeout, early_pause, longest_pause) = match self.is_bulk {
+            true => (BULK_SESSION_TIMEOUT, BULK_REDIAL, BULK_BUSY_REDIAL_MAX),
+            false => (SESSION_TIMEOUT, FAST_REDIAL, BUSY_REDIAL_MAX),
         };
         let mut has_objected = false;
         loop {
@@ -127,10 +128,9 @@ impl Dialler {
             let took = tried_at.elapsed();
             if took >= patience {
                 patience = SILENCE_TIMEOUT.min(patience * 2);
-                continue;
             }
             let pause = if began.elapsed() < ELECTION { early_pause } else { SLOW_REDIAL };
-            sleep(took.clamp(pause, BUSY_REDIAL_MAX)).await;
+            sleep((2 * took).clamp(pause, longest_pause)).await;
         }
     }
 }

@@ -41,7 +41,7 @@ const SERVER_SKEW: Duration = Duration::from_millis(50);
 /// A server that answers pings but not requests is given up after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A dial goes on for this long, whether or not anybody still waits for it.
-const DIAL_LASTS: Duration = Duration::from_secs(20);
+const DIAL_LASTS: Duration = Duration::from_secs(30);
 
 /// When each server was last found to be silent, by any session of this process. A seal uses two
 /// sessions in turn, and must not wait for each to find that out.
@@ -202,6 +202,7 @@ impl Session {
                 if self.has_answered_since(quiet_since) {
                     return None;
                 }
+                self.patience.lock().handle_silence(head_start, Instant::now());
                 let rival = self.dialler.dial_all().await;
                 sleep(SERVER_SKEW).await;
                 Some(rival)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A silence that ended with an answer counts for this long, unless a longer one follows.
+/// A silence counts for this long, unless a longer one follows.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// Slowness makes the head start this many times longer at most. A server may freeze just after it.
 const STRETCH_MAX: u32 = 4;
@@ -23,11 +23,15 @@ impl Patience {
     }
 
     pub fn handle_answer(&mut self, asked_at: Instant, now: Instant) {
-        let silence = now - self.answered_at.map_or(asked_at, |at| at.max(asked_at));
+        self.handle_silence(now - self.answered_at.map_or(asked_at, |at| at.max(asked_at)), now);
+        self.answered_at = Some(now);
+    }
+
+    /// One that no answer has ended counts too, so that each try of other servers puts off the next.
+    pub fn handle_silence(&mut self, silence: Duration, now: Instant) {
         if silence >= self.slowest(now) {
             self.slowest = Some((silence, now));
         }
-        self.answered_at = Some(now);
     }
 
     pub fn has_answered_since(&self, then: Instant) -> bool {

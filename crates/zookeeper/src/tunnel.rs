@@ -13,18 +13,16 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-/// A JVM's first handshake loads and interprets all of its cryptography.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The server gives up after as long. One that has a whole fleet's to answer would do ours even if we had left.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Connects to `server`, and returns the address that leads there.
 pub(crate) async fn open(connector: &Connector, server: &str) -> io::Result<SocketAddr> {
-    let dial = async {
-        let stream = TcpStream::connect(server).await?;
-        stream.set_nodelay(true)?;
-        connector.secure(server, stream).await
-    };
-    let mut far = timeout(HANDSHAKE_TIMEOUT, dial).await??;
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(server)).await??;
+    stream.set_nodelay(true)?;
+    let mut far = timeout(HANDSHAKE_TIMEOUT, connector.secure(server, stream)).await??;
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let address = listener.local_addr()?;
     tokio::spawn(async move {

@@ -98,7 +98,7 @@ impl Handover {
         Self {
             stage: Stage::Waiting { not_before: None },
             give_up_at,
-            why_busy: "it never waits".into(),
+            why_busy: "it was not seen to wait in the time that was left".into(),
             plan: None,
             suspended_after: None,
             dry_run: None,

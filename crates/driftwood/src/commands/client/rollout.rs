@@ -213,7 +213,7 @@ impl Report {
         };
         let lines = [
             Vec::from_iter(matches!(self.kind, Some(RolloutKind::Rollback { .. })).then(|| {
-                format!("revision {} is current; `--to` names an earlier one", self.revision)
+                format!("rolled back: revision {} is current, and `--to` can go further", self.revision)
             })),
             vec![format!("{} up to date", self.up_to_date)],
             Vec::from_iter((*rewound > 0).then(|| {

@@ -74,6 +74,9 @@ impl Args {
         {
             bail!("`{name}` has {state}: {why}");
         }
-        format.print(&after, sentence)
+        format.print(&after, |program| {
+            let revision = program.revision.map(|it| format!("{name} has revision {it}\n"));
+            revision.unwrap_or_default() + &sentence(program)
+        })
     }
 }
