@@ -23,8 +23,11 @@ const BULK_SESSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Redial often while the outage may be an election, and seldom once it is plainly more.
 const ELECTION: Duration = Duration::from_secs(3);
 const FAST_REDIAL: Duration = Duration::from_millis(30);
-const BULK_REDIAL: Duration = Duration::from_millis(100);
 const SLOW_REDIAL: Duration = Duration::from_millis(300);
+/// Most of a fleet's sessions are for bulk, and their handshakes would hold an election up. So each pauses for
+/// half as long as it has been dialling, within these bounds.
+const BULK_REDIAL: Duration = Duration::from_millis(100);
+const BULK_REDIAL_MAX: Duration = Duration::from_secs(2);
 /// A server that was slow to refuse is busy, and is left alone for twice as long, up to this.
 const BUSY_REDIAL_MAX: Duration = Duration::from_millis(500);
 const BULK_BUSY_REDIAL_MAX: Duration = Duration::from_secs(4);
@@ -88,10 +91,7 @@ impl Dialler {
     async fn dial(&self, server: &str) -> Connection {
         let (began, tls) = (Instant::now(), self.tls.as_ref());
         let mut patience = if tls.is_some() { SILENCE_TIMEOUT } else { PLAIN_DIAL_TIMEOUT };
-        let (session_timeout, early_pause, longest_pause) = match self.is_bulk {
-            true => (BULK_SESSION_TIMEOUT, BULK_REDIAL, BULK_BUSY_REDIAL_MAX),
-            false => (SESSION_TIMEOUT, FAST_REDIAL, BUSY_REDIAL_MAX),
-        };
+        let session_timeout = if self.is_bulk { BULK_SESSION_TIMEOUT } else { SESSION_TIMEOUT };
         let mut has_objected = false;
         loop {
             let tried_at = Instant::now();
@@ -129,8 +129,17 @@ impl Dialler {
             if took >= patience {
                 patience = SILENCE_TIMEOUT.min(patience * 2);
             }
-            let pause = if began.elapsed() < ELECTION { early_pause } else { SLOW_REDIAL };
-            sleep((2 * took).clamp(pause, longest_pause)).await;
+            sleep(self.pause(began.elapsed(), took)).await;
         }
+    }
+
+    /// After a try that `took` so long, of a dial that has `lasted` so long.
+    fn pause(&self, lasted: Duration, took: Duration) -> Duration {
+        let (shortest, longest) = match (self.is_bulk, lasted < ELECTION) {
+            (true, _) => ((lasted / 2).clamp(BULK_REDIAL, BULK_REDIAL_MAX), BULK_BUSY_REDIAL_MAX),
+            (false, true) => (FAST_REDIAL, BUSY_REDIAL_MAX),
+            (false, false) => (SLOW_REDIAL, BUSY_REDIAL_MAX),
+        };
+        (2 * took).clamp(shortest, longest)
     }
 }

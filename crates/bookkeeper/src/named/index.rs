@@ -103,6 +103,9 @@ pub(super) trait Index: Send + Sync + 'static {
     /// Gives up the reservation of `id`, unless it has been published.
     async fn release(&self, id: LedgerId) -> Result<(), Error>;
 
+    /// The same if no entry of `id` has been sent, which needs no tombstone.
+    async fn release_unused(&self, id: LedgerId) -> Result<(), Error>;
+
     /// Gives a ledger its name. Since its members are checked, it starts out with no copy in doubt,
     /// and repair has to look for those only when a bookie changes.
     async fn publish(&self, publication: &Publication<'_>) -> Result<Published, Error>;
@@ -164,6 +167,18 @@ impl Index for ZooKeeper {
             require_absent(&mut multi, &ledger_path(id))?;
             multi.add_create(&tombstone_path(id), &[], &PERSISTENT)?;
             applied(multi.commit().await).map(drop)
+        })
+        .await
+    }
+
+    async fn release_unused(&self, id: LedgerId) -> Result<(), Error> {
+        let path = &reservation_path(id);
+        self.in_turn(|zk| async move {
+            // Most have ended with their session, and a deletion that fails is a transaction too.
+            if zk.check_stat(path).await?.is_some() {
+                if_exists(zk.delete(path, None).await)?;
+            }
+            Ok(())
         })
         .await
     }

@@ -31,6 +31,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::time::Instant;
 
 pub use self::garbage::Garbage;
 pub use self::health::Health;
@@ -58,6 +59,8 @@ pub struct NamedLedgers {
     in_flight: Arc<InFlight>,
     /// Reserved by earlier writes for later ones. There are no more than have ever run at once.
     spare_ids: Arc<Mutex<Vec<LedgerId>>>,
+    /// Held by the write that lists the bookies. It has when and why that last failed.
+    listing: Arc<tokio::sync::Mutex<Option<(Instant, Error)>>>,
 }
 
 /// A name that exists.
@@ -79,9 +82,18 @@ impl NamedLedgers {
     pub fn new(catalog: ZooKeeper, transport: Arc<dyn Transport>) -> Self {
         let catalog = Arc::new(catalog.for_named_ledgers());
         let client = Client::new(catalog.clone(), transport);
-        let (in_flight, spare_ids) = Default::default();
+        let (in_flight, spare_ids, listing) = Default::default();
         let (index, random) = (catalog.clone(), Arc::new(StdRng::from_os_rng().into()));
-        Self { client, catalog, index, random, copies: Self::MIN_COPIES, in_flight, spare_ids }
+        Self {
+            client,
+            catalog,
+            index,
+            random,
+            copies: Self::MIN_COPIES,
+            in_flight,
+            spare_ids,
+            listing,
+        }
     }
 
     /// Gives new ledgers this many copies; or `None` if that is too few.

@@ -12,6 +12,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use super::index::{Index, Mark, Publication, Published};
 use super::layout::id_for;
@@ -78,7 +79,7 @@ impl NamedLedgers {
         spare: Option<Reservation>,
         list_age: Duration,
     ) -> Result<(), Error> {
-        let bookie_list = self.client.bookie_list_within(list_age).await?;
+        let bookie_list = self.bookie_list(list_age).await?;
         // A leader writes an empty one before it deletes anything, and deleting is how room is made.
         let has_room = |it: &&Bookie| {
             it.is_writable() || contents.size() == 0 && it.state == BookieState::ReadOnly
@@ -95,7 +96,7 @@ impl NamedLedgers {
             Some(spare) => spare,
             None => self.reserve().await?,
         };
-        reservation.id = id_for(name, reservation.id);
+        (reservation.id, reservation.is_used) = (id_for(name, reservation.id), true);
         let members = self.write_copies(reservation.id, contents, writable).await?;
 
         let addresses = members.iter().map(|member| member.address.clone()).collect();
@@ -125,13 +126,24 @@ impl NamedLedgers {
         Ok(())
     }
 
+    /// Writes that need a new list share one request, and its failure. After an outage that is all of a node's.
+    async fn bookie_list(&self, max_age: Duration) -> Result<Arc<[Bookie]>, Error> {
+        let asked_at = Instant::now();
+        let mut last_failure = self.listing.lock().await;
+        if let Some((_, why)) = last_failure.as_ref().filter(|(at, _)| *at > asked_at) {
+            return Err(why.clone());
+        }
+        let listed = self.client.bookie_list_within(max_age + asked_at.elapsed()).await;
+        listed.inspect_err(|why| *last_failure = Some((Instant::now(), why.clone())))
+    }
+
     async fn reserve(&self) -> Result<Reservation, Error> {
         let reservation = self.reservation(self.new_id());
         self.index.reserve(reservation.id).await.map(|()| reservation)
     }
 
     fn reservation(&self, id: LedgerId) -> Reservation {
-        Reservation { index: Some(self.index.clone()), id }
+        Reservation { index: Some(self.index.clone()), id, is_used: false }
     }
 
     /// Returns the bookies that have synced every entry. Each that fails is replaced by another.
@@ -248,6 +260,8 @@ impl InFlight {
 struct Reservation {
     index: Option<Arc<dyn Index>>,
     id: LedgerId,
+    /// Whether any bookie may have been sent an entry.
+    is_used: bool,
 }
 
 impl Reservation {
@@ -261,11 +275,13 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         if let (Some(index), Ok(runtime)) = (self.index.take(), Handle::try_current()) {
-            let id = self.id;
+            let Self { id, is_used, .. } = *self;
             // The session may outlast a failure, and the reservation with it.
             runtime.spawn(async move {
                 for _ in 0..RELEASE_TRIES {
-                    if index.release(id).await.is_ok() {
+                    let release =
+                        if is_used { index.release(id) } else { index.release_unused(id) };
+                    if release.await.is_ok() {
                         break;
                     }
                 }

@@ -338,6 +338,10 @@ impl Index for World {
         self.request(|state| _ = state.reserved.remove(&reservation_of(id))).await
     }
 
+    async fn release_unused(&self, id: LedgerId) -> Result<(), Error> {
+        self.release(id).await
+    }
+
     async fn publish(&self, new: &Publication<'_>) -> Result<Published, Error> {
         let name = new.ledger.label().unwrap();
         let publish = |state: &mut State| {

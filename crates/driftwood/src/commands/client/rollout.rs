@@ -213,7 +213,10 @@ impl Report {
         };
         let lines = [
             Vec::from_iter(matches!(self.kind, Some(RolloutKind::Rollback { .. })).then(|| {
-                format!("rolled back: revision {} is current, and `--to` can go further", self.revision)
+                format!(
+                    "rolled back: revision {} is current, and `--to` can go further",
+                    self.revision
+                )
             })),
             vec![format!("{} up to date", self.up_to_date)],
             Vec::from_iter((*rewound > 0).then(|| {
