@@ -58,7 +58,7 @@ class Rig:
 
     def depose(self) -> None:
         """Freezes the node that leads until the others have left it, so that every client loses its session."""
-        for host, server in zip(HOSTS, self.servers):
+        for host, server in zip(HOSTS, self.servers, strict=True):
             if re.findall(r"- (LEADING|FOLLOWING)", (self.folder / f"{host}.log").read_text())[-1] == "LEADING":
                 server.send_signal(signal.SIGSTOP)
                 time.sleep(2)
@@ -76,7 +76,7 @@ class Rig:
         """Those of the followers, by host and name. One that does not answer has none."""
         context = ssl.create_default_context(cafile=self.certs / "ca.pem")
         context.load_cert_chain(self.certs / "node.pem")
-        found = {}
+        found = dict[str, int]()
         for host in HOSTS:
             with (
                 suppress(OSError),
