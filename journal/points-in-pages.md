@@ -83,11 +83,10 @@ One segment for each point would write up to 32 MB again at every join, which wa
 So **a full history takes 120 to 1,300 znodes, and about five for its pages,** or 55 to 560 KB of heap. For 40,000 that is 2 to 23 GB, and about 9 GB for an agent with layers of 2 MB.
 
 **They do not fit the 4 GiB that the manual advised,** which has room for about 100 objects each, and the manual now gives the figure for histories. No row gets there. The newest 24 points alone have about 100 checkpoints, each with a layer, and thinning those would break the 30 s for a recent turn.
-What is left to try changes the store: one znode for an object, which needs store nodes to collect garbage by names, or a closed point's layers packed into one object, which the pager, the audit and the deleter would have to learn. Each could halve the count or better.
+What is left to try changes the store: one znode for an object, which needs store nodes to collect garbage by names, or a closed point's layers packed into one object, which the pager, the audit and the deleter would have to learn. Each could halve the count or better. [Names have since been packed](packs-of-names.md), and now they fit.
 
 ## What is left
 
-- The heap, above. A million sleepers with a history of 30 objects each would need 27 GB more. With S3 only the pages count.
 - After each checkpoint the leader lists the program's objects, and store nodes' index answers with a whole bucket: 2,500 names when there are ten million. The scan and the audit each list all names every five minutes. This is arithmetic, and was not run. Deleting by the difference of two records would end the first, but would leave unreported uploads to the scan, which takes hours with many sleepers.
 - A checkpoint's review and its list of what to keep still walk all points. That is half a millisecond at 64, and up to 15 at a thousand.
 - The record still lists a history's rewinds, at a few bytes each.

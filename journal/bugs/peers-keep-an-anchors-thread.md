@@ -17,4 +17,4 @@
 **The cost.** A peer that changes its key 33 times on a connection that carries nothing is dropped. Speed was not measured.
 
 **What is left.** A program may have 4,096 users and 4,096 connections at an anchor, but an app's programs have no limit together except the anchor's descriptors. Streams take turns on a link one by one, and not
-program by program. The fence of each program that an anchor has met, some hundred bytes, stays until it restarts.
+program by program. The fence of each program that an anchor has met, some hundred bytes, stayed until it restarted. It now goes once the program has been removed or put away, and no zombie can attach (`switchboard/finding.rs`).
