@@ -24,7 +24,7 @@ So the benchmark now freezes ZooKeeper's leader in the middle of the surge. With
 |---|---|
 | A fixed rate for each executor | It would be wrong for every other size of fleet or server. |
 | A client rests for some multiple of each answer's delay | It keeps the servers' queue short with any number of clients. But a slow disk looks the same, and would cut a lone client to a few requests a second. Not built. |
-| **A window that halves when an answer takes over 300 ms** | Chosen. It leaves at least one request for each client in the queue, which is why the servers must also let others pass. |
+| **A window that halves when an answer takes over 300 ms** | Chosen. It leaves at least one request for each client in the queue, which is why the servers must also let others pass. It grows only while answers take under half of that: without the gap, a model of 300 clients swung between one place and two together. The runs above lacked the gap. |
 | Take the turn before the data is sent | A large object on a thin link would hold up the rest, and the window would measure the wrong thing. |
 | **The server knows a bulk session by its timeout** | Chosen. Paths would have to be parsed twice, and a session's requests must keep their order anyway. Another ZooKeeper than ours gets the first three rows. |
 | A second ensemble for the index | It would spare the leader, and leave the store as it was, with three more nodes to run. |

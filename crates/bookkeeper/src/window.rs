@@ -12,8 +12,9 @@ use tokio::time::Instant;
 
 /// Well above what a slow disk takes, and well below the silence after which a session is given up.
 const LATE_AFTER: Duration = Duration::from_millis(300);
+/// Half of that, since windows of one place double when they grow, in a whole fleet together.
+const PROMPT_WITHIN: Duration = Duration::from_millis(150);
 const PLACES_AT_FIRST: usize = 4;
-const PROMPT_TO_GROW_MIN: usize = 8;
 const PLACES_MAX: usize = 32;
 
 #[derive(Debug, Default)]
@@ -84,10 +85,9 @@ impl State {
                 (self.places, self.prompt, self.shrunk_at) =
                     (self.places.div_ceil(2), 0, Some(now));
             }
-        } else if has_queue {
+        } else if has_queue && now - began_at <= PROMPT_WITHIN {
             self.prompt += 1;
-            // A small window would otherwise double at once, in a whole fleet together.
-            if self.prompt >= self.places.max(PROMPT_TO_GROW_MIN) {
+            if self.prompt >= self.places {
                 (self.places, self.prompt) = (PLACES_MAX.min(self.places + 1), 0);
             }
         }
