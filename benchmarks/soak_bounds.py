@@ -36,8 +36,8 @@ ZNODES = {
     "/driftwood/:deleted-logs": Bound(200, fills=True),
 }
 # In MB, for the default workload.
-MEMORY = {"metadata": 300, "journal": 500, "store": 400, "controller": 150, "anchor": 50, "executor": 500}
-CHILDRENS_MEMORY = {"executor": 1_500}
+MEMORY = {"metadata": 300, "journal": 500, "store": 400, "controller": 300, "anchor": 50, "executor": 500}
+CHILDRENS_MEMORY = {"executor": 1_500, "controller": 1_000}
 DISK = {"metadata": 100, "journal": 600, "store": 3_000, "controller": 300, "anchor": 10, "executor": 3_000}
 JAVA = {"metadata", "journal", "store"}
 

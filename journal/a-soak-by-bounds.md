@@ -17,4 +17,6 @@
 | Those of a node that is restarted | The bound alone. |
 | A JVM's resident memory | The bound alone, since Java goes on touching more of its heap. Its live heap, after a full collection, must level off. A slow leak outside the heap would show only in a long run. |
 
-The bounds in MB are about half again of what the two long soaks reached. A figure now counts as growing only if the last quarter has over a quarter of its rise, where a steady leak has half. The visiting labs share one app, whose ten revisions are there after ten minutes.
+The bounds in MB are for peaks, and are well above the medians of the two long soaks. A figure now counts as growing only if the last quarter has over a quarter of its rise, where a steady leak has half. The visiting labs share one app, whose ten revisions are there after ten minutes.
+
+A run of four minutes, to try the script, made 4,800 tombstones an hour. That is the rate of the earlier soaks' growth.
