@@ -55,8 +55,10 @@ pub(crate) struct Changes {
     shadow: Lender,
     /// What each capture begins with.
     references: References,
-    /// Whether the next capture must hold every page, changed or not.
+    /// Whether the next capture must hold every page that may differ from the baseline, changed or not.
     wants_all: bool,
+    /// For each page of the baseline, whether any layer has had it, or the guest has been seen to write it.
+    has_left_baseline: Vec<bool>,
 }
 
 /// `None` once the tracker is gone, when the addresses may belong to another memory.
@@ -104,7 +106,15 @@ impl Changes {
             shadow: Lender::default(),
             references: References::Off,
             wants_all: false,
+            has_left_baseline: Vec::new(),
         }
+    }
+
+    /// Of the first so many `pages`, only those that were `loaded` may differ from the baseline so far. Until it is
+    /// told that, any may.
+    pub fn set_baseline(&mut self, pages: usize, loaded: impl Iterator<Item = u32>) {
+        self.has_left_baseline = vec![false; pages];
+        loaded.for_each(|page| self.leave_baseline(page as usize));
     }
 
     pub fn captures(&self) -> u32 {
@@ -120,7 +130,7 @@ impl Changes {
         !self.wants_all && self.captured_in[page] <= captures
     }
 
-    /// Counts every page as changed.
+    /// Counts every page as changed, but for those that are still the baseline's.
     pub fn want_all(&mut self) {
         self.take_copies();
         self.wants_all = true;
@@ -164,16 +174,15 @@ impl Changes {
 
     /// Returns how many pages it read.
     fn concurrent_pass(&mut self, memory_bytes: usize) -> usize {
-        let Some(Ok(mut written)) = self.scanner.map(|it| it.take_written(memory_bytes)) else {
+        let Some(Ok(written)) = self.scanner.map(|it| it.take_written(memory_bytes)) else {
             // A scan that failed half-way has reset pages without reporting them, so the last pass
             // must read every page.
+            self.has_left_baseline.clear();
             self.want_all();
             return 0;
         };
         self.cover(memory_bytes);
-        if self.wants_all {
-            written = std::iter::once(0..memory_bytes / PAGE_BYTES).collect();
-        }
+        let written = self.with_wanted(written, memory_bytes);
         let pages = written.iter().map(Range::len).sum();
         let is_bulk = pages > COMPRESS_ABOVE_PAGES && self.copies.is_empty();
         let (address, mut contents) = (self.address, [0; PAGE_BYTES]);
@@ -204,7 +213,35 @@ impl Changes {
         let written = self.scanner.and_then(|scanner| scanner.take_written(memory_bytes).ok());
         let all = || std::iter::once(0..memory_bytes / PAGE_BYTES).collect();
         self.cover(memory_bytes);
-        written.filter(|_| !self.wants_all).unwrap_or_else(all)
+        written.map_or_else(all, |it| self.with_wanted(it, memory_bytes))
+    }
+
+    /// The pages that were `written`, and those that a base needs besides.
+    fn with_wanted(
+        &mut self,
+        written: Vec<Range<usize>>,
+        memory_bytes: usize,
+    ) -> Vec<Range<usize>> {
+        if !self.wants_all {
+            return written;
+        }
+        written.into_iter().flatten().for_each(|page| self.leave_baseline(page));
+        let mut runs: Vec<Range<usize>> = Vec::new();
+        for page in (0..memory_bytes / PAGE_BYTES).filter(|it| !self.is_baseline(*it)) {
+            match runs.last_mut() {
+                Some(run) if run.end == page => run.end += 1,
+                _ => runs.push(page..page + 1),
+            }
+        }
+        runs
+    }
+
+    fn is_baseline(&self, page: usize) -> bool {
+        self.has_left_baseline.get(page) == Some(&false)
+    }
+
+    fn leave_baseline(&mut self, page: usize) {
+        self.has_left_baseline.get_mut(page).into_iter().for_each(|it| *it = true);
     }
 
     /// Pages that the memory has grown by began as zeros.
@@ -216,9 +253,11 @@ impl Changes {
 
     fn copy_if_changed(&mut self, page: usize, contents: &[u8], is_bulk: bool) {
         let hash = self.hasher.hash(contents);
-        if std::mem::replace(&mut self.hashes[page], !hash) == !hash && !self.wants_all {
+        let is_unchanged = std::mem::replace(&mut self.hashes[page], !hash) == !hash;
+        if is_unchanged && (!self.wants_all || self.is_baseline(page)) {
             return;
         }
+        self.leave_baseline(page);
         let last_in = std::mem::replace(&mut self.captured_in[page], self.captures + 1);
         self.glimpses.resize(self.glimpses.len().max(page + 1), Glimpse::default());
         let glimpse = Glimpse::of(contents);

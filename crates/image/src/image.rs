@@ -100,7 +100,8 @@ impl Image {
             // SAFETY: the caller's promise.
             unsafe { Detector::new(memory, reserved_bytes, mode) }
         };
-        Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, sums, mode))
+        Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, sums, mode)
+            .having_loaded(plan.page_sums().map(|it| it.0)))
     }
 
     /// Like [`Self::load`], in a time that does not grow with the memory. No index is read until a page of

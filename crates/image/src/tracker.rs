@@ -88,6 +88,13 @@ impl Tracker {
         let detector = unsafe { Detector::new(memory, reserved_bytes, mode) };
         let sums = PageSums::with_room(0);
         Self::resume(detector, memory, reserved_bytes, memory.len(), Id::BASELINE, sums, mode)
+            .having_loaded(std::iter::empty())
+    }
+
+    /// Its chain has these pages, so that a new base needs no others of the baseline.
+    pub(crate) fn having_loaded(self, pages: impl Iterator<Item = u32>) -> Self {
+        self.changes().set_baseline(self.baseline_bytes / PAGE_BYTES, pages);
+        self
     }
 
     /// Continues the chain that ends in `tip`, whose contents `memory` holds.

@@ -33,6 +33,30 @@ fn a_capture_holds_only_what_was_written_since_the_last() {
 }
 
 #[test]
+fn a_new_base_holds_every_page_that_has_left_the_baseline_and_no_other() {
+    for mode in MODES {
+        let data = module_data(40);
+        let mut memory = Memory::start(&data, mode);
+        stamp(&mut memory, 1);
+        memory[2 * PAGE_BYTES..3 * PAGE_BYTES].fill(0);
+        let image = Image::open(vec![memory.capture(&[]).encode()]).unwrap();
+        let mut memory = Memory::restore(&data, &image, mode).unwrap();
+        stamp(&mut memory, 5);
+        _ = memory.capture(&[]);
+        stamp(&mut memory, 7);
+        memory.precopy().into_iter().for_each(driftwood_image::Precopy::run);
+        stamp(&mut memory, 9);
+        memory.tracker().rebase();
+        stamp(&mut memory, 11);
+
+        let base = memory.capture(&[]);
+        assert_eq!(base.changed_bytes(), 6 * PAGE_BYTES, "{mode:?}");
+        let image = Image::open(vec![base.encode()]).unwrap();
+        assert!(*Memory::restore(&data, &image, mode).unwrap() == *memory, "{mode:?}");
+    }
+}
+
+#[test]
 fn a_heap_that_is_rewritten_during_its_capture_is_in_the_layer_once() {
     let (data, bytes) = (module_data(1), 32 << 20);
     let mut memory = Memory::start(&data, Mode::Fastest);
