@@ -64,8 +64,18 @@ The first version of this design passed every case of the review, and the sequen
 | Seed 1519 | A failed program that only needed its limits back was made to hand its state to nobody. | It hands back only if its code is really to go. |
 | Seed 2186, also in 0.5.0 | After a rewind over two upgrades to the same code, the refuge stayed. `rewind --before upgrade` then gave the program the wrong code. | The refuge stays only if the program's predecessor does. |
 
-One ambiguity is left. If revisions on both sides of a rollback's target have a program's code, its limits decide which it is taken to have, and new limits can change that. A revision in each program's record would settle it.
+## Which revision a program has
 
-## What was not built
+One ambiguity was left at first: [a program's limits decided](bugs/limits-decided-which-revision-a-program-had.md) which of two revisions with its code it was taken to have. The plan was to store each spec once under its digest.
 
-Specs are not stored once under their digest. A hand-over names its code, and its spec is made again from a revision that has that, or read from its point.
+| Option | Verdict |
+|---|---|
+| A table of specs by digest, which programs and points name | It does not answer the question. Two revisions with the same code have the same digest, and only their numbers say which side of a target they are on. It would also need counts of its users, a deleter and a place in backups, where a point now has its spec in its own segment. |
+| A number in the program's record | A rewind, a fork and a hand-over would each have to save and restore it. |
+| **A number in the spec** | Chosen. `code_revision` is set at a start and at a hand-over, and by nothing else. Segments, forks and backups copy specs whole, so every moment of the past has its own. |
+
+New limits no longer change it, so a rollback takes code away only from programs that a withdrawn revision gave it to. The cures of seeds 19, 38 and 326 above made up for the guess, and are deleted, as is `Revision::closest`.
+
+A spec of level 4 has no number. It matters only if revisions on both sides of a rollback's target have its code. The rollback then names the program and leaves it alone. When such a program hands over, it is noted under the earliest of those revisions, with which a later rollback drops the fewest turns.
+
+`ps` still shows the revision that a program is up to date with, which is for people. The spec of a way back that 0.5.0 stored with no segment is still made again from its revision.

@@ -69,6 +69,11 @@ pub fn hand_over_segments_in_record(
     archive.join_pages(&all).then(|| archive.hand_over_segments().cloned().collect())
 }
 
+/// Likewise the keys of the objects that its kept points have lost.
+pub fn losses_in_record(value: &[u8]) -> Option<Vec<String>> {
+    Some(records::decode::<records::ProgramRecord>(value).ok()?.archive.losses().cloned().collect())
+}
+
 /// Likewise its owner, if it has one, and its standbys.
 pub fn holders_in_record(value: &[u8]) -> Option<Vec<driftwood_protocol::Boot>> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.holders().collect())

@@ -174,6 +174,17 @@ mod tests {
         }
     }
 
+    /// The bug is open: see `journal/alarms-since-a-moment.md`.
+    #[test]
+    #[should_panic = "in doubt"]
+    fn expected_failure_any_number_of_cancelled_alarms_come_back_without_records() {
+        let (_, end) = moment_and_end();
+        let alarms = Vec::from_iter((10_000..).take(WATCHED_MAX + 1).map(|it| (it, 10)));
+        let watched = Watched::default().with(alarms.iter().map(|it| it.0), &Firings::default(), 5);
+        let then = Sighting { alarms, ..Sighting::default() };
+        assert_eq!(Doubts::new(&then, &end, &watched).finish().1, 0, "some are in doubt");
+    }
+
     #[test]
     fn alarms_that_have_been_watched_since_the_moment_need_no_records() {
         let (then, end) = moment_and_end();

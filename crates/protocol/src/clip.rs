@@ -76,6 +76,7 @@ impl Clip for Sighting {
     fn clip(&mut self) {
         self.turns.truncate(CHOICES_MAX);
         self.alarms.truncate(PENDING_MAX);
+        self.placed.clip();
         self.effects.clip();
         self.carried.clip();
     }
@@ -140,6 +141,7 @@ impl Clip for Report {
             }
             Self::Reviewed(_, Ok(found)) => {
                 found.effects.clip();
+                found.files.clip();
                 found.carried.clip();
             }
             Self::Console { excerpt, .. } => excerpt.clip(),

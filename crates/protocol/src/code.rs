@@ -91,6 +91,7 @@ impl Spec {
             name: _,
             app: _,
             predecessor: _,
+            code_revision: _,
             module: _,
             edits: _,
             args: _,

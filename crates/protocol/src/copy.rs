@@ -61,6 +61,17 @@ pub enum Change {
     DirectoryWithMode(u16),
 }
 
+impl Change {
+    /// Whether it is a link, or the last piece of a file.
+    pub fn ends_file(&self) -> bool {
+        match self {
+            Self::Piece(it) => it.offset.saturating_add(it.bytes.len() as u64) >= it.size,
+            Self::Symlink(_) => true,
+            Self::Directory | Self::DirectoryWithMode(_) => false,
+        }
+    }
+}
+
 /// Some of a file, on its way in or out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {

@@ -10,6 +10,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::past::Segment;
+use crate::placed::DiscardedFiles;
 use crate::rewind::{Carried, Turns};
 use crate::{Checkpoint, ClockShift, Lineage, ProgramId, Span, Spec};
 
@@ -88,7 +89,7 @@ impl Parent {
         if let Some(mut parent) = parent {
             let rescue = rescue.expect("a living fork is forked only once it has a checkpoint");
             // Only the last rescue's effects are ever shown.
-            parent.rescues_mut().for_each(|it| it.effects.clear());
+            parent.rescues_mut().for_each(Rescue::forget_lists);
             parent.forks.push(FailedFork { id, uid, name, segments, spans, rescue });
             return *parent;
         }
@@ -207,9 +208,28 @@ pub struct Rescue {
     /// Which turns those are. From level 4 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub turns: Option<Turns>,
+    /// What `cp` wrote afterwards, if it is a rewind. From level 5 on.
+    #[serde(default, skip_serializing_if = "DiscardedFiles::is_empty")]
+    pub files: DiscardedFiles,
     /// Set if the fork is the program itself, after a [rewind](crate::rewind).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub carried: Option<Box<Carried>>,
+}
+
+impl Rescue {
+    /// What is kept of the parent has led through so many `chunks`.
+    pub fn check_reached(&self, chunks: u64) -> Result<(), String> {
+        match self.chunks {
+            due if due == u64::MAX || due <= chunks => Ok(()),
+            due => Err(format!("its parent's past ends after {chunks} chunks of {due}")),
+        }
+    }
+
+    /// Its effects and files are only counted from now on.
+    pub fn forget_lists(&mut self) {
+        self.unlisted_effects += std::mem::take(&mut self.effects).len() as u64;
+        self.files = DiscardedFiles { paths: Vec::new(), unlisted: self.files.count() };
+    }
 }
 
 /// The part of a [`Rescue`] that the program's host needs. By default, every connection and effect breaks.

@@ -33,7 +33,8 @@ pub enum Fate {
     Rotated(u32),
     /// This incarnation left it in the store alone, with no streams.
     Stored(Epoch),
-    /// This incarnation failed or diverged. It may be retried, with the streams that it had.
+    /// This incarnation failed or diverged, and may be retried with the streams that it had. Or it exited, and may
+    /// be rewound.
     Failed {
         /// The incarnation.
         epoch: Epoch,

@@ -106,7 +106,7 @@ pub struct Point {
     /// Whether its checkpoint is gone. Its turns can then be listed, but only an earlier point leads to them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_checkpoint: bool,
-    /// A rewind at level 4 has left its turns behind, from this one on. Later ones are in [`Past::rewinds`].
+    /// The lowest turn that any rewind of level 4 has gone back to since. Later ones are in [`Past::rewinds`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind_from: Option<TurnNumber>,
 }
@@ -120,6 +120,12 @@ impl Point {
     /// That of the first which its segments lack.
     pub fn stored_until(&self) -> u64 {
         self.lineage.segments.last().map_or(self.start(), |it| it.chunks.end)
+    }
+
+    /// The number of the last turn that begins in its segments.
+    fn last_stored_turn(&self) -> Option<TurnNumber> {
+        let turns = self.lineage.segments.iter().map(|it| &it.turns).rfind(|it| !it.is_empty());
+        turns.map(|it| TurnNumber(it.end - 1))
     }
 
     /// How far its records lead, if that is known without reading them.
@@ -181,7 +187,7 @@ impl Past {
     /// The numbers of the turns that have led to `turn`, in ascending runs.
     pub fn turns_before(&self, TurnNumber(mut end): TurnNumber) -> Vec<Range<u64>> {
         let mut runs = Vec::new();
-        for Turns { first, last } in self.rewinds.iter().rev() {
+        for Turns { first, last } in self.marked_rewinds().iter().chain(&self.rewinds).rev() {
             if last.0 < end {
                 runs.push(last.0 + 1..std::mem::replace(&mut end, first.0));
             }
@@ -189,6 +195,51 @@ impl Past {
         runs.push(1..end);
         runs.reverse();
         runs
+    }
+
+    /// What a program gives up that goes back to before the turn `to`. It has had the number `highest`, and `last`
+    /// is the last turn that it has now.
+    pub fn parting(&self, to: TurnNumber, last: Option<TurnNumber>, highest: u64) -> Parting {
+        let (led, present) =
+            (self.turns_before(to), self.turns_before(TurnNumber(highest.saturating_add(1))));
+        let has = |runs: &[Range<u64>], turn: u64| runs.iter().any(|it| it.contains(&turn));
+        let bounds = led.iter().map(|it| it.end).chain(present.iter().map(|it| it.start));
+        let first = bounds.filter(|it| has(&present, *it) && !has(&led, *it)).min().map(TurnNumber);
+        let turns = first.zip(last).map(|(first, last)| Turns { first, last });
+        Parting {
+            turns: turns.filter(|it| it.first <= it.last),
+            skipped: (to.0 <= highest).then_some(Turns { first: to, last: TurnNumber(highest) }),
+            is_left_behind: to.0 <= highest && !has(&present, to.0),
+            led,
+        }
+    }
+
+    /// Those of level 4, as far as its points' marks tell. A later one that went further back hides an earlier one.
+    fn marked_rewinds(&self) -> Vec<Turns> {
+        let turns =
+            |it: &Point| Some(Turns { first: it.left_behind_from?, last: it.last_stored_turn()? });
+        let mut all = Vec::from_iter(self.points.iter().filter_map(turns));
+        all.retain(|it| it.first <= it.last);
+        all.dedup_by(|next, known| {
+            let is_same = next.first == known.first;
+            known.last = if is_same { known.last.max(next.last) } else { known.last };
+            is_same
+        });
+        all
+    }
+
+    /// If level 4 has left this `turn` of this `uid` behind, the uids up to that one between which a rewind may be
+    /// hidden. Nothing, while any marked point has turns whose numbers only the journal knows.
+    pub fn lives_left_with(&self, uid: &str, turn: TurnNumber) -> Option<Vec<&str>> {
+        let own = self.points.iter().rposition(|it| it.uid == uid)?;
+        let mark = self.points[own].left_behind_from.filter(|it| *it <= turn);
+        let mut marked = self.points.iter().filter(|it| mark.and(it.left_behind_from).is_some());
+        let left =
+            self.points[..=own].iter().filter(|it| mark.is_some() && it.left_behind_from == mark);
+        let mut uids =
+            Vec::from_iter(left.skip_while(|it| it.last_stored_turn() < mark).map(|it| &*it.uid));
+        uids.dedup();
+        marked.all(|it| it.lineage.spans.is_empty()).then_some(uids)
     }
 
     /// What to restore, and the records that lead from there to `place`. Replay them up to its count of chunks.
@@ -220,6 +271,30 @@ impl Past {
             reach = next.reach();
         }
         reach.is_none_or(|it| it >= chunks.start).then_some(lineage)
+    }
+}
+
+/// Where the line of turns that leads to a moment parts from the one that leads to the present.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Parting {
+    /// From the first to the last of those that the present has and the moment lacks.
+    pub turns: Option<Turns>,
+    /// What a rewind to the moment adds to [`Past::rewinds`].
+    pub skipped: Option<Turns>,
+    /// Whether an earlier rewind has left the moment's own turn behind.
+    pub is_left_behind: bool,
+    led: Vec<Range<u64>>,
+}
+
+impl Parting {
+    /// Whether the moment has this turn.
+    pub fn has_led(&self, turn: TurnNumber) -> bool {
+        self.led.iter().any(|it| it.contains(&turn.0))
+    }
+
+    /// The first turn that the moment lacks, in any life.
+    pub fn first_lacking(&self) -> TurnNumber {
+        TurnNumber(self.led.first().map_or(1, |it| it.end))
     }
 }
 
@@ -359,6 +434,56 @@ mod tests {
 
         past.points[1].lacks_checkpoint = true;
         assert_eq!(parts(&past, 15..15), Some((0, vec![0, 10], vec![20..31])));
+    }
+
+    #[test]
+    fn every_sequence_of_turns_and_rewinds_names_what_it_drops_and_knows_what_it_has() {
+        fn play(past: &Past, lines: &[Vec<u64>], has: &[u64], steps: u32) {
+            let highest = lines.len() as u64;
+            let known = past.turns_before(TurnNumber(highest + 1)).into_iter().flatten();
+            assert_eq!(Vec::from_iter(known), has, "{:?}", past.rewinds);
+            let Some(steps) = steps.checked_sub(1) else { return };
+            let longer = [lines, &[has.to_vec()]].concat();
+            play(past, &longer, &[has, &[highest + 1]].concat(), steps);
+            for (to, line) in (1..).zip(lines) {
+                let last = has.last().copied().map(TurnNumber);
+                let parting = past.parting(TurnNumber(to), last, highest);
+                let dropped = || has.iter().copied().filter(|it| !line.contains(it));
+                let named = parting.turns.map(|it| (it.first.0, it.last.0));
+                assert_eq!(named, dropped().min().zip(dropped().max()), "{:?}", past.rewinds);
+                assert_eq!(parting.is_left_behind, !has.contains(&to));
+                let mut past = past.clone();
+                past.rewinds.extend(parting.skipped);
+                play(&past, lines, line, steps);
+            }
+        }
+        play(&Past::default(), &[], &[], 9);
+    }
+
+    #[test]
+    fn the_marks_of_level_4_tell_its_rewinds_and_where_one_may_be_hidden() {
+        let life = |(uid, turns, mark): (&str, Range<u64>, Option<u64>)| {
+            let mut point = point(0, 10, Some(10));
+            point.lineage.segments[0].turns = turns;
+            Point { uid: uid.into(), left_behind_from: mark.map(TurnNumber), ..point }
+        };
+        let lives = [
+            ("a", 1..4, Some(5)),
+            ("b", 4..11, Some(5)),
+            ("c", 11..16, Some(5)),
+            ("d", 16..21, Some(18)),
+            ("e", 21..31, None),
+        ];
+        let mut past = Past { points: lives.map(life).to_vec(), ..Past::default() };
+        assert_eq!(past.turns_before(TurnNumber(25)), [1..5, 16..18, 21..25]);
+        assert_eq!(past.turns_before(TurnNumber(20)), [1..5, 16..20]);
+        for (uid, turn, lives) in
+            [("b", 9, &["b"][..]), ("c", 12, &["b", "c"]), ("d", 17, &[]), ("d", 20, &["d"])]
+        {
+            assert_eq!(past.lives_left_with(uid, TurnNumber(turn)).unwrap(), lives);
+        }
+        past.rewinds.push(Turns { first: TurnNumber(20), last: TurnNumber(30) });
+        assert_eq!(past.turns_before(TurnNumber(35)), [1..5, 16..20, 31..35]);
     }
 
     #[test]

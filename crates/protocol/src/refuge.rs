@@ -25,19 +25,29 @@ pub struct Refuge {
 /// What tells the old code's spec from the new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldCode {
-    /// The revision that the program had. It orders the code among the app's others.
+    /// The last revision that had the code when the program left it.
     pub revision: u64,
     /// From level 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<CodeDigest>,
-    /// The revision that the program went to. From level 5 on.
+    /// The one that gave the program that code. From level 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub next_revision: Option<u64>,
+    pub code_revision: Option<u64>,
+    /// The first revision that had the limits and rules which it had then. From level 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limits_revision: Option<u64>,
     /// From its spec.
     pub predecessor: Option<String>,
     /// Whether only a [pause](crate::permit::Hold::Paused) kept it from failing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_paused: bool,
+}
+
+impl OldCode {
+    /// The number that orders it among the app's revisions.
+    pub fn source(&self) -> u64 {
+        self.code_revision.unwrap_or(self.revision)
+    }
 }
 
 impl History {

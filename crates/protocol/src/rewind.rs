@@ -19,6 +19,7 @@ use crate::alarms::{Unfired, Watched};
 use crate::fork::SentEffect;
 use crate::link::Serials;
 use crate::past::{Past, Place};
+use crate::placed::{DiscardedFiles, Placed};
 use crate::turn::{Turn, TurnNumber};
 use crate::{Boot, Checkpoint, History, Lineage, Position, Spec};
 
@@ -168,13 +169,16 @@ pub struct Found {
     pub reaches_end: bool,
     /// How many chunks the program had journaled by then.
     pub chunks: u64,
+    /// How many it had journaled in the end, under its last uid, if that has been read.
+    pub end_chunks: Option<u64>,
     /// Where the executor ended an open span.
     pub durable: Position,
-    /// The turns after it.
+    /// The turns that the program has and the moment lacks.
     pub turns: Option<Turns>,
-    /// The turn that it lies before, if an earlier rewind has left that behind. The `turns` then begin with the
-    /// first that the program has and the moment lacks.
-    pub returns_to: Option<TurnNumber>,
+    /// What a rewind to it adds to the program's [rewinds](Past::rewinds).
+    pub skipped: Option<Turns>,
+    /// Whether it lies before a turn that an earlier rewind has left behind.
+    pub is_left_behind: bool,
     /// Whether the last of the `turns` is unfinished.
     pub is_unfinished: bool,
     /// Whether a timer has acted in any, or the journal does not say.
@@ -185,17 +189,12 @@ pub struct Found {
     pub effects: Vec<SentEffect>,
     /// How many more they have.
     pub unlisted_effects: u64,
+    /// For a rewind, what `cp` has written since.
+    pub files: DiscardedFiles,
     /// For a rewind.
     pub carried: Carried,
     /// How many of the moment's alarms count as fired only because nothing says that they have not.
     pub alarms_in_doubt: u64,
-}
-
-impl Found {
-    /// What a rewind to it adds to the program's [rewinds](Past::rewinds).
-    pub fn skipped(&self) -> Option<Turns> {
-        self.turns.map(|it| Turns { first: self.returns_to.unwrap_or(it.first), ..it })
-    }
 }
 
 /// Turns in a row. A number that an earlier rewind has left behind may be among them.
@@ -324,6 +323,8 @@ pub struct Sighting {
     pub is_joined: bool,
     /// Whether `driftwood cp` has put anything in place since the program last waited outside a turn.
     pub has_copy_since_rest: bool,
+    /// All that it has put in place.
+    pub placed: Placed,
     /// How many chunks there were in the end.
     pub chunks: u64,
     /// How many when the program last waited outside a turn.

@@ -40,6 +40,9 @@ pub struct Spec {
     /// The `uid` that it had before it last got new code. That code's last checkpoint gave it its files.
     #[serde(default)]
     pub predecessor: Option<String>,
+    /// The revision of its app that gave it its code. Levels 1 to 4 did not say.
+    #[serde(default)]
+    pub code_revision: Option<u64>,
     /// Whether inputs wait for the journal.
     pub journal: JournalMode,
     /// How long the events of an answer that is under way may be delayed, so that they gather.

@@ -127,7 +127,7 @@ impl Filter for History {
         if grant.role == TokenRole::Read {
             let parents = self.kept_mut().filter_map(|it| it.parent.as_mut());
             for rescue in parents.flat_map(|it| it.rescues_mut()) {
-                rescue.unlisted_effects += std::mem::take(&mut rescue.effects).len() as u64;
+                rescue.forget_lists();
                 rescue.carried = None;
             }
         }
@@ -144,7 +144,7 @@ impl Filter for Forked {
 
 impl Filter for Rewound {
     fn filter(&mut self, grant: &Grant) -> bool {
-        pass!(self => Rewound { turns, effects, unlisted_effects, alarms_in_doubt, children, fork, before_upgrade; program });
+        pass!(self => Rewound { turns, effects, unlisted_effects, files, unlisted_files, alarms_in_doubt, children, fork, before_upgrade; program });
         grant.role >= TokenRole::Start && program.filter(grant)
     }
 }

@@ -6,7 +6,7 @@ use driftwood_protocol::naming::NAME_BYTES_MAX;
 use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 
-use crate::records::{App, Revisions, Rollout, to_json};
+use crate::records::{App, Revision, Revisions, Rollout, to_json};
 use crate::view::RefusalKind::{Invalid, NotFound};
 use crate::view::{Refusal, Start};
 
@@ -40,9 +40,12 @@ impl Apps {
         self.revisions.get_mut(name)?.rollouts_mut().find(|it| it.serial == serial)
     }
 
-    /// Returns whether the app must be saved.
-    pub fn note_upgrade(&mut self, old: &Spec, new: &Spec) -> bool {
-        self.revisions.get_mut(&new.app).is_some_and(|it| it.note_upgrade(old, new))
+    /// A program has been started as `new`, or upgraded to that from `old`. Returns whether the app must be saved.
+    pub fn note_run(&mut self, old: Option<&Spec>, new: &Spec) -> bool {
+        let note = |it: &mut Revisions| {
+            it.note_run(new) | old.is_some_and(|old| it.note_upgrade(old, new))
+        };
+        self.revisions.get_mut(&new.app).is_some_and(note)
     }
 
     pub fn deployed(&self) -> &BTreeMap<String, App> {
@@ -136,24 +139,21 @@ impl Apps {
 
     /// What a program would be, had it been started from its app's latest deployment.
     pub fn respecify(&self, old: &Spec) -> Result<Spec, Refusal> {
-        respecify(self.latest(&old.app)?, old)
-    }
-
-    /// What is needed to make `old` again, once the program has been given new code.
-    pub fn old_code(&self, old: &Spec, new: &Spec, was_paused: bool) -> Option<OldCode> {
-        self.revisions.get(&old.app)?.old_code(old, new, was_paused)
+        respecify(self.of_deployed(&old.app)?.current(), old)
     }
 
     /// The spec that was upgraded to `new`, with the limits and rules of that.
     pub fn before_upgrade(&self, new: &Spec, old: &OldCode) -> Option<Spec> {
-        let app = &self.revisions.get(&new.app)?.of_old_code(old, new)?.app;
+        let revision = self.revisions.get(&new.app)?.of_old_code(old, new)?;
         let (uid, predecessor) = (new.predecessor.clone()?, old.predecessor.clone());
-        Some(Spec { uid, predecessor, ..respecify(app, new).ok()?.with_limits(new.limits()) })
+        let spec = respecify(revision, new).ok()?.with_limits(new.limits());
+        Some(Spec { uid, predecessor, code_revision: Some(old.source()), ..spec })
     }
 
     /// A spec that lacks only its ids.
     pub fn specify(&self, start: &Start, id: ProgramId) -> Result<Spec, Refusal> {
-        specify(&self.of_deployed(&start.app)?.for_new_program(id).app, start)
+        let Revision { app, number, .. } = self.of_deployed(&start.app)?.for_new_program(id);
+        Ok(Spec { code_revision: Some(*number), ..specify(app, start)? })
     }
 
     pub fn latest(&self, name: &str) -> Result<&App, Refusal> {
@@ -176,12 +176,15 @@ pub fn check_can_start(app: &App) -> Result<(), Refusal> {
     specify(app, &Start { name, env, ..Start::default() }).map(drop)
 }
 
-pub fn respecify(deployed: &App, old: &Spec) -> Result<Spec, Refusal> {
+pub fn respecify(revision: &Revision, old: &Spec) -> Result<Spec, Refusal> {
     let mut env = old.env.clone();
     env.retain(|name, _| old.own_env.contains(name));
     let (app, name) = (old.app.clone(), old.name.clone());
-    let new = specify(deployed, &Start { app, name, env, ..Start::default() })?;
-    Ok(Spec { id: old.id, uid: old.uid.clone(), predecessor: old.predecessor.clone(), ..new })
+    let new = specify(&revision.app, &Start { app, name, env, ..Start::default() })?;
+    let code_revision =
+        if new.code() == old.code() { old.code_revision } else { Some(revision.number) };
+    let (uid, predecessor) = (old.uid.clone(), old.predecessor.clone());
+    Ok(Spec { id: old.id, uid, predecessor, code_revision, ..new })
 }
 
 fn specify(deployed: &App, start: &Start) -> Result<Spec, Refusal> {
@@ -199,6 +202,7 @@ fn specify(deployed: &App, start: &Start) -> Result<Spec, Refusal> {
         memory_bytes: manifest.memory_bytes,
         file_limits: manifest.file_limits,
         predecessor: None,
+        code_revision: None,
         journal: manifest.journal,
         max_delay_ms: manifest.max_delay_ms,
         resume_ms: manifest.ingress.resume_ms,

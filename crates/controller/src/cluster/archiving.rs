@@ -165,6 +165,16 @@ impl Cluster {
         self.change_archive(id, |it, _| it.keep_hand_over(last, old_code, now_ms));
     }
 
+    /// The program has ended, and its history is about to be dropped.
+    pub(super) fn archive_end(&mut self, id: ProgramId) {
+        self.close_history(id, None);
+        let program = self.fleet.program(id).filter(|it| it.record.has_exited_with_way_back());
+        let Some(Program { spec, record, .. }) = program else { return };
+        let (last, now_ms) =
+            (self.closed_point(spec, record.history.latest.clone()), self.clock_ms());
+        self.change_archive(id, |it, _| it.keep_end(last, now_ms));
+    }
+
     /// The program, which has no owner, had the `old` limits and rules until now. Its lineage goes on.
     pub(super) fn note_new_limits(&mut self, old: &Spec) {
         let (uid, revision) = (old.uid.clone(), self.apps.revision_of(old));

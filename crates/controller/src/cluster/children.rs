@@ -140,16 +140,16 @@ impl Cluster {
         Ok(())
     }
 
-    /// Whether the child has no parent but one that has `failed`, or that can never run again.
+    /// Whether the child has no parent but one that has `failed`, or that has exited or been stopped.
     fn may_adopt(&self, id: ProgramId, failed: Option<ProgramId>) -> bool {
         self.fleet.program(id).is_some_and(|it| !it.removed && !it.record.is_dismissed)
             && self
                 .families
                 .parent(id)
-                .is_none_or(|parent| Some(parent) == failed || self.has_ended_for_good(parent))
+                .is_none_or(|parent| Some(parent) == failed || self.has_ended_well(parent))
     }
 
-    fn has_ended_for_good(&self, id: ProgramId) -> bool {
+    pub(super) fn has_ended_well(&self, id: ProgramId) -> bool {
         let outcome = self.fleet.program(id).and_then(|it| it.saved.as_ref()?.outcome.as_ref());
         outcome.is_some_and(|it| !matches!(it, Outcome::Failed(_) | Outcome::Diverged(_)))
     }

@@ -352,6 +352,9 @@ impl Cluster {
         self.check_quota(&spec.app, 1, spec.memory_bytes)?;
         let owner = self.home_for(&spec.module, None)?;
         let spec = Spec { id: self.fleet.next_id(), uid: self.leader.random_uid(), ..spec };
+        if self.apps.note_run(None, &spec) {
+            self.unsaved.urgently(Key::App(spec.app.clone()));
+        }
         let record = ProgramRecord {
             request: start.request,
             labels: start.labels,

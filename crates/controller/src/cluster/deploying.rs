@@ -50,7 +50,8 @@ impl Cluster {
         let baseline = self.baseline(&revisions, &app);
         if is_new && old.is_some() {
             // A rollback must not give programs code that was deployed in between, and that none has run.
-            let was_unused = !self.is_run(revisions.current())
+            let was_unused = revisions.current().is_untried
+                && !self.is_run(revisions.current())
                 && revisions.before().is_some_and(|it| self.is_run(it));
             // Nor may it stop at a revision that differs only in `[upgrade]`, which would change no program.
             let is_same = differs_only_in_plan(&revisions.current().app, &app)

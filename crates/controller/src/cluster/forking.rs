@@ -1,7 +1,5 @@
 //! Asks the executor that a [`PendingFork`] names, and makes the program once its past is known.
 
-use std::sync::Arc;
-
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::rewind::{Found, NotFound, Purpose};
 use driftwood_protocol::{Boot, Position, ProgramId, Spec};
@@ -35,7 +33,7 @@ impl Cluster {
         match pending.source() {
             Source::Record(past) => {
                 let record = pending.record(parent, past.clone());
-                return self.make_fork(&pending, parent.spec.clone(), record).map(Goal::Live);
+                return self.make_fork(&pending, &parent.spec.clone(), record).map(Goal::Live);
             }
             Source::Owner(_) => self.locate_once_proved(parent.incarnation(), question),
             Source::Review(_) => {
@@ -71,7 +69,7 @@ impl Cluster {
             let past = pending.handle_located(owner, durable, &this.fleet);
             let past = past.ok_or_else(|| this.why_not_forked(pending))?;
             let parent = this.surviving(pending.parent())?;
-            this.make_fork(pending, parent.spec.clone(), pending.record(parent, past))
+            this.make_fork(pending, &parent.spec.clone(), pending.record(parent, past))
         });
     }
 
@@ -96,7 +94,7 @@ impl Cluster {
             let period = period.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?;
             check_depth(&period)?;
             let record = pending.record_at(parent, &period, &found);
-            this.make_fork(pending, period.spec, record)
+            this.make_fork(pending, &period.spec, record)
         });
     }
 
@@ -104,13 +102,14 @@ impl Cluster {
     fn make_fork(
         &mut self,
         pending: &PendingFork,
-        parents: Arc<Spec>,
+        parents: &Spec,
         record: ProgramRecord,
     ) -> Result<ProgramId, Refusal> {
         let Fork { name, request, .. } = &pending.fork;
         if let Some(id) = self.check_new_name(name, request.as_ref())? {
             return Ok(id);
         }
+        let parents = self.with_missed_limits(self.surviving(pending.parent())?, parents);
         self.check_quota(&parents.app, 1, parents.memory_bytes)?;
         let owner = self.home_for(&parents.module, record.history.parent().map(|it| it.id))?;
         let spec =

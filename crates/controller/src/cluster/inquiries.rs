@@ -33,6 +33,10 @@ impl Cluster {
             let generation = self.accesses.saved_version(id).url_generation;
             let fate = match self.fate(id) {
                 _ if inquiry.url_generation < generation => Fate::Rotated(generation),
+                // So the anchor can forget it, as it does a long sleeper.
+                Fate::Failed { epoch, .. } if !inquiry.has_peers && self.has_ended_well(id) => {
+                    Fate::Stored(epoch)
+                }
                 Fate::Failed { epoch, .. } => Fate::Failed { epoch, last_user: inquiry.last_user },
                 fate => fate,
             };
@@ -114,6 +118,9 @@ impl Cluster {
             None if saved.long_sleep.is_some() => Fate::Stored(saved.epoch),
             None => Fate::Live,
             Some(Outcome::Failed(_) | Outcome::Diverged(_)) => {
+                Fate::Failed { epoch: saved.epoch, last_user: 0 }
+            }
+            Some(_) if saved.has_exited_with_way_back() => {
                 Fate::Failed { epoch: saved.epoch, last_user: 0 }
             }
             Some(Outcome::Exited(_) | Outcome::Stopped) => Fate::Gone,

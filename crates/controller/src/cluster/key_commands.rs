@@ -26,10 +26,10 @@ impl Cluster {
     pub(super) fn prepare_census(&mut self) {
         match self.census_list.take().map(|list| list.extend(&self.audit_facts())) {
             Some(ControlFlow::Continue(list)) => self.census_list = Some(list),
-            Some(ControlFlow::Break(objects)) => {
+            Some(ControlFlow::Break(expected)) => {
                 let writers = self.fleet.executors().values().filter(|it| it.vitals.durable.0 > 0);
                 let logs = writers.map(|it| it.boot).collect();
-                self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));
+                self.outputs.push_back(Output::TakeCensus(Expected { logs, ..expected }));
             }
             None => {}
         }

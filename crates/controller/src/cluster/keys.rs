@@ -38,28 +38,51 @@ pub struct Keys {
 }
 
 /// What a census must find, or else it has missed something.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Expected {
     pub objects: Vec<Object>,
     pub logs: Vec<Boot>,
+    /// The programs that have ended, each with the uid of its console if that is known.
+    pub consoles: BTreeMap<ProgramId, Option<String>>,
+}
+
+impl Expected {
+    /// Whether this is the console of an end that a retry or a rewind has undone. Nobody will read it again.
+    pub fn is_obsolete(&self, key: &str) -> bool {
+        let Some(Subject::Program(id)) = Subject::of_key(key) else { return false };
+        let is_read = |uid: &Option<String>| {
+            uid.as_ref()
+                .is_none_or(|it| key == id.console_key(it) || key == id.level_1_console_key())
+        };
+        id.is_console_key(key) && !self.consoles.get(&id).is_some_and(is_read)
+    }
 }
 
 /// The objects of an [`Expected`] so far. One that comes to be named meanwhile is no worse off than one that
 /// does during the census.
 #[derive(Default)]
 pub struct CensusList {
-    objects: Vec<Object>,
+    expected: Expected,
     last: Option<Subject>,
 }
 
 impl CensusList {
     /// Does one tick's share, and breaks with the whole list.
-    pub fn extend(mut self, facts: &Facts) -> ControlFlow<Vec<Object>, Self> {
+    pub fn extend(mut self, facts: &Facts) -> ControlFlow<Expected, Self> {
         const SUBJECTS_PER_TICK: usize = 1_024;
         for _ in 0..SUBJECTS_PER_TICK {
             self.last = facts.subject_after(self.last.as_ref());
-            let Some(subject) = &self.last else { return ControlFlow::Break(self.objects) };
-            self.objects
+            let Some(subject) = &self.last else { return ControlFlow::Break(self.expected) };
+            if let Subject::Program(id) = *subject
+                && let Some(program) = facts.fleet.program(id)
+                && program.records().any(|it| it.outcome.is_some())
+            {
+                // An unsaved rewind has changed its uid, and may yet be lost.
+                let uid = program.record.outcome.is_some().then_some(&*program.spec.uid);
+                self.expected.consoles.insert(id, uid.map(str::to_owned));
+            }
+            self.expected
+                .objects
                 .extend(facts.named(subject).into_iter().filter(|it| !facts.is_given_up(it)));
         }
         ControlFlow::Continue(self)

@@ -114,7 +114,7 @@ impl Cluster {
             self.consoles.add_to_scrub(id);
         }
         if unneeded.is_some() || !program.record.has_console {
-            unneeded.iter().for_each(|_| self.close_history(id, None));
+            unneeded.iter().for_each(|_| self.archive_end(id));
             self.fleet.change(id, |it| it.handle_console_stored(clock));
             self.review_standbys(id);
             self.unsaved.urgently(Key::Program(id));

@@ -15,6 +15,7 @@ use super::audit::Wait;
 use super::fleet::Program;
 use crate::records::{Key, ProgramRecord};
 use crate::view::Refusal;
+use crate::view::RefusalKind::Pending;
 
 const CHECKS_PER_TICK: usize = 256;
 /// Of a fork's name, before `-left-N`.
@@ -31,11 +32,17 @@ impl Cluster {
         is_rollback: bool,
     ) -> Result<(ProgramId, String), Refusal> {
         let uid = self.leader.random_uid();
-        let Program { spec, record: old, .. } = self.surviving(id)?;
-        let past = if period.reaches_end { &period.lineage } else { &old.history.latest };
-        let rescue = Rescue { chunks: u64::MAX, is_paused: true, ..Rescue::default() };
-        let inherit = |past: &Lineage| Parent::new(spec, past.clone(), Some(rescue.clone()));
-        let parent = inherit(past);
+        let program @ Program { spec, record: old, .. } = self.surviving(id)?;
+        let history = self.history_to_end(program);
+        let history =
+            history.ok_or_else(|| Pending.because("its history has changed meanwhile"))?;
+        let past = if period.reaches_end { &period.lineage } else { &history.latest };
+        let inherit = |past: &Lineage, chunks: Option<u64>| {
+            let chunks = chunks.unwrap_or(u64::MAX);
+            let rescue = Rescue { chunks, is_paused: true, ..Rescue::default() };
+            Parent::new(spec, past.clone(), Some(rescue))
+        };
+        let parent = inherit(past, found.end_chunks);
         let (labels, hold) = (old.labels.clone(), Hold::Paused);
         let mut record = ProgramRecord {
             labels,
@@ -50,6 +57,7 @@ impl Cluster {
             room.and_then(|()| self.home_for(&spec.module, Some(parent.id))),
         ) {
             (Some(Outcome::Failed(why) | Outcome::Diverged(why)), _) => Err(why.clone()),
+            (Some(_), _) => Err("it keeps the turns of a program that had exited".into()),
             _ if found.is_unfinished => {
                 Err("a rewind has stopped it in the middle of a turn".into())
             }
@@ -61,9 +69,10 @@ impl Cluster {
         };
         record.history.latest.parent = Some(Box::new(parent));
         // It cannot go on from its end, so it must be able to go back to before its last turn.
-        let start = old.history.start_of_turn().filter(|it| owner.is_err() && *it != past);
+        let start = history.start_of_turn().filter(|it| owner.is_err() && *it != past);
         record.history.refuge = start.map(|it| {
-            let lineage = Lineage { parent: Some(Box::new(inherit(it))), ..Lineage::default() };
+            let lineage =
+                Lineage { parent: Some(Box::new(inherit(it, None))), ..Lineage::default() };
             Box::new(Refuge { lineage, old_code: None, age: 0 })
         });
         let spec = spec.for_program(self.fleet.next_id(), uid, self.name_for_what_is_left(spec));
@@ -96,6 +105,17 @@ impl Cluster {
             !self.fleet.names().contains_key(name) && self.door.reservations.tenure(name).is_none()
         };
         names.into_iter().find(is_free).expect("there are more numbers than names")
+    }
+
+    /// An operator has upgraded the program by name, perhaps with no new code. It says `Pending` until that is saved.
+    pub(super) fn make_ordinary(&mut self, id: ProgramId) -> Result<(), Refusal> {
+        if !self.surviving(id)?.records().any(ProgramRecord::is_left) {
+            return Ok(());
+        }
+        if self.fleet.change(id, |it| std::mem::take(&mut it.record.is_left_behind)) == Some(true) {
+            self.unsaved.urgently(Key::Program(id));
+        }
+        self.check_saved(&Key::Program(id))
     }
 
     /// The program is being removed.

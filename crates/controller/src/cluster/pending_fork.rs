@@ -66,8 +66,10 @@ impl PendingFork {
     ) -> Result<Self, Refusal> {
         // Its kept points outlast its end.
         let has_points = fork.before.is_some() && parent.record.archive.has_points();
-        if let Some(why) = parent.why_no_past().filter(|_| parent.has_past() || !has_points) {
-            return Err(Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name)));
+        if !parent.has_past() && !has_points {
+            return Err(
+                Conflict.because(format!("cannot fork `{}`: it has ended", parent.spec.name))
+            );
         }
         let latest = &parent.record.history.latest;
         let source = match parent.long_sleep() {

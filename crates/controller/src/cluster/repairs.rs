@@ -206,7 +206,11 @@ impl Cluster {
     pub(super) fn have_ways_back_read(&mut self, id: ProgramId) -> bool {
         let Some(Program { record, saved, .. }) = self.fleet.program(id) else { return false };
         let mut has_unsaved = false;
-        for unread @ (of, checkpoint) in record.archive.unread_ways_back(id) {
+        // Holders keep the refuge anyway, and the reading is to be the last thing before they let go.
+        let refuge = record.history.refuge.as_ref().map(|it| &it.lineage);
+        let held = refuge.map(|it| it.parent.as_ref().map_or(&it.checkpoint, |it| &it.checkpoint));
+        let unread = record.archive.unread_ways_back(id).filter(|it| Some(it.1) != held);
+        for unread @ (of, checkpoint) in unread {
             let is_saved =
                 saved.iter().any(|it| it.archive.unread_ways_back(id).any(|it| it == unread));
             let wait = checkpoint.layers.last().map(|top| Wait::WayBack(id, top.moment()));

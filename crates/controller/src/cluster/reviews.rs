@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use driftwood_protocol::control::{Incarnation, Order, Outcome};
 use driftwood_protocol::fork::Rescue;
+use driftwood_protocol::past::Place;
 use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::rewind::{Before, Found, NotFound, Period, Purpose, Review};
 use driftwood_protocol::{Boot, History, Position};
@@ -94,6 +95,7 @@ pub fn rescue_at(found: &Found, period: &Period, is_paused: bool) -> Rescue {
         effects: found.effects.clone(),
         unlisted_effects: found.unlisted_effects,
         turns: found.turns,
+        files: found.files.clone(),
         ..Rescue::default()
     }
 }
@@ -112,11 +114,6 @@ pub fn check_depth(period: &Period) -> Result<(), Refusal> {
 }
 
 impl Program {
-    /// Why nothing can be made of its past, if that is so.
-    pub fn why_no_past(&self) -> Option<&'static str> {
-        (!self.has_past()).then_some("it has ended")
-    }
-
     /// Whether only a pause kept the code of this period from failing.
     pub fn was_paused_in(&self, period: &Period) -> bool {
         let in_refuge = self.refuges_code().filter(|_| period.is_old_code);
@@ -146,7 +143,9 @@ impl Cluster {
     ) -> Result<Question, Refusal> {
         let number = self.leader.rng.random();
         let program = self.surviving(of.program)?;
-        let mut history = program.record.history.clone();
+        // A fork has nothing to remember of the end, so the index is enough for it.
+        let has_only_points = !program.has_past() && purpose == Purpose::Fork;
+        let mut history = self.history_to_end(program).unwrap_or_default();
         let executor = match self.fleet.owner_of(program) {
             Some(owner) => {
                 history.narrow(owner.vitals.watermarks);
@@ -157,7 +156,8 @@ impl Cluster {
         let session = self.fleet.executor(executor).and_then(|it| it.presence.session);
         let had_owner = program.record.owner().is_some();
         let next_segment = program.record.archive.next_serial();
-        let review = Review { purpose, ..self.review(program, history, before, by) };
+        let review =
+            Review { purpose, has_only_points, ..self.review(program, history, before, by) };
         self.order(executor, Order::Review(number, Box::new(review)));
         Ok(Question { number, of, executor, had_owner, session, next_segment })
     }
@@ -176,7 +176,7 @@ impl Cluster {
                 Period::archived(&self.past_of(program), &program.spec, then, found.chunks);
             return period.filter(|it| self.may_use_module(&it.spec.module));
         }
-        let mut history = program.record.history.clone();
+        let mut history = self.history_to_end(program)?;
         if let Some(owner) = self.fleet.owner_of(program) {
             let durable = found.durable.max(owner.vitals.durable);
             history.close(Position(0)..durable, owner.vitals.watermarks);
@@ -184,6 +184,16 @@ impl Cluster {
         let mut periods =
             self.review(program, history, None, Rewinder::Operator).periods().into_iter();
         periods.find(|it| it.has(found) && it.reaches_end == found.reaches_end)
+    }
+
+    /// What leads to the last thing that it has done. Once it has ended, only its points may.
+    pub(super) fn history_to_end(&self, program: &Program) -> Option<History> {
+        if program.has_past() {
+            return Some(program.record.history.clone());
+        }
+        let (past, uid) = (self.past_of(program), program.spec.uid.clone());
+        let chunks = past.points.last().filter(|it| it.uid == uid)?.end.unwrap_or(u64::MAX);
+        Some(History { latest: past.lineage_to(&Place { uid, chunks })?, ..History::default() })
     }
 
     fn review(
@@ -206,7 +216,6 @@ impl Cluster {
         let has_failed = program.record.outcome.is_some();
         let has_diverged = matches!(program.record.outcome, Some(Outcome::Diverged(_)));
         let past = self.past_for(program, program.record.owner());
-        let has_only_points = !program.has_past();
         let is_rollback = by != Rewinder::Operator;
         let (spec, purpose) = (program.spec.clone(), Purpose::Rewind);
         Review {
@@ -218,7 +227,7 @@ impl Cluster {
             handed_over,
             is_rollback,
             has_failed,
-            has_only_points,
+            has_only_points: false,
             has_diverged,
             purpose,
         }

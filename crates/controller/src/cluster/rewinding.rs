@@ -14,7 +14,7 @@ use super::goals::{Goal, require};
 use super::reviews::{check_depth, rescue_at};
 use super::rewinds::Step;
 use crate::records::{LastRewind, Overrides};
-use crate::view::RefusalKind::Pending;
+use crate::view::RefusalKind::{Conflict, Pending};
 use crate::view::{Ending, Refusal, Rewind, Rewound};
 
 /// Who has asked for a rewind.
@@ -65,6 +65,14 @@ impl Cluster {
         }
         let why = match self.rewinds.poll(program, request, &self.fleet, self.now)? {
             Step::Wait(why) => why,
+            Step::Review(_) if !program.has_past() && self.history_to_end(program).is_none() => {
+                let name = &program.spec.name;
+                return Err(Conflict
+                    .because(format!("cannot rewind `{name}`: its last records are not kept"))
+                    .help(format!(
+                        "`driftwood fork {name} --before upgrade` does not need those"
+                    )));
+            }
             Step::Review(purpose) => {
                 let asked = self.ask_for_review(program.incarnation(), how.before, purpose, by);
                 self.rewinds.handle_asked(id, asked.map_err(|it| Pending.because(it.error))?);
@@ -93,6 +101,9 @@ impl Cluster {
         let rescue = record.history.parent().and_then(Parent::last_rescue);
         let effects = rescue.map(|it| it.effects.clone()).unwrap_or_default();
         let unlisted_effects = count.saturating_sub(effects.len() as u64);
+        let files = rescue.map(|it| it.files.paths.clone()).unwrap_or_default();
+        let count = record.rewound.as_ref().map_or(0, |it| it.files);
+        let unlisted_files = count.saturating_sub(files.len() as u64);
         let children =
             self.families.children(id).filter_map(|(_, child)| self.fleet.program(child));
         let children = children.map(|it| it.spec.name.clone()).collect();
@@ -103,6 +114,8 @@ impl Cluster {
             turns,
             effects,
             unlisted_effects,
+            files,
+            unlisted_files,
             alarms_in_doubt,
             children,
             fork,
@@ -128,7 +141,7 @@ impl Cluster {
                 let has_crossed_upgrade =
                     period.is_old_code || period.spec.predecessor != program.spec.predecessor;
                 let serial = if has_crossed_upgrade { self.last_rollout_of(program) } else { 0 };
-                let spec = Spec::clone(&period.spec);
+                let spec = self.with_missed_limits(program, &period.spec);
                 Comeback { spec, overrides: Overrides::all(serial), hands_back: false }
             }
             Rewinder::Rollback => self
@@ -138,7 +151,12 @@ impl Cluster {
         if program.record.outcome.is_some() {
             self.check_quota(&spec.app, 1, spec.memory_bytes)?;
         }
-        let hold = program.hold_after_rewind(how, &period, found, hands_back);
+        let mut hold = program.hold_after_rewind(how, &period, found, hands_back);
+        // Nothing says that its exit was a fault, so it must not do its job again unasked.
+        if by == Rewinder::Rollback && !program.needs_module() && !hold.is_held() {
+            hold = Hold::Held;
+        }
+        let unused_module = (!program.keeps_history()).then(|| program.spec.module.clone());
         let is_paused = hold.is_paused();
         let carried = Some(Box::new(found.carried.clone()));
         let rescue = Rescue { carried, ..rescue_at(found, &period, is_paused) };
@@ -155,10 +173,12 @@ impl Cluster {
             at_ms: self.now_ms(),
             resumes: false,
             effects: found.unlisted_effects.saturating_add(found.effects.len() as u64),
+            files: found.files.count(),
             is_before_upgrade: period.is_old_code,
             alarms_in_doubt: found.alarms_in_doubt,
         };
-        self.close_history(id, found.skipped());
+        unused_module.inspect(|it| self.use_module(it));
+        self.close_history(id, found.skipped);
         self.abandon_replica(id);
         self.sleeper_copies.handle_wake(id);
         self.fleet.change(id, |program| {
@@ -167,7 +187,7 @@ impl Cluster {
             let record = &mut program.record;
             (record.history, record.rewound) = (history, Some(Box::new(rewound)));
             (record.outcome, record.has_console, record.unused_since_ms) = (None, false, None);
-            record.is_left_behind = false;
+            (record.is_left_behind, record.stopping) = (false, false);
             record.hold = hold;
         });
         self.forks.add(id, &self.fleet.program(id).expect("it survives").record);
@@ -184,6 +204,9 @@ impl Cluster {
                 id,
                 format!("lacks alarms that may or may not have fired: {count}"),
             );
+        }
+        if let count @ 1.. = found.files.count() {
+            self.record_event_of(id, format!("lacks files that `cp` had written since: {count}"));
         }
         self.reassign(id, None);
         Ok(())

@@ -148,11 +148,11 @@ impl PendingRewind {
         let name = &program.spec.name;
         let cannot = |why: &str| Conflict.because(format!("cannot rewind `{name}`: {why}"));
         let refusal = |why| refusal_of(why, "rewind", name, &format!("rewind {name}"));
-        if !program.needs_module() || program.record.stopping {
+        let may_run = program.needs_module() && !program.record.stopping;
+        if program.removed || !may_run && !program.record.has_exited_with_way_back() {
             // Anchors have been told that it will never come back.
             return Err(cannot("it has ended"));
         }
-        program.why_no_past().map_or(Ok(()), |why| Err(cannot(why)))?;
         let would_run = program.record.outcome.is_none();
         if would_run && self.halted_at.is_some_and(|at| now >= at + HALT_MAX) {
             return Err(cannot("its past was not read in time").help("see `driftwood status`"));

@@ -195,11 +195,7 @@ impl Program {
 
     /// Whether an upgrade that was ordered now would lead to `ordered`. A rollout withdraws its orders by itself.
     pub fn is_still_due(&self, ordered: &Spec, apps: &Apps) -> bool {
-        let (uid, predecessor) = (ordered.uid.clone(), ordered.predecessor.clone());
-        self.has_rollouts_order()
-            || apps
-                .respecify(&self.spec)
-                .is_ok_and(|due| Spec { uid, predecessor, ..due } == *ordered)
+        self.has_rollouts_order() || apps.latest(&ordered.app).is_ok_and(|it| it.specifies(ordered))
     }
 
     fn set_upgrade(&mut self, state: State) {

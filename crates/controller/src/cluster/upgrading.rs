@@ -9,7 +9,6 @@ use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Position, ProgramId, Spec};
 
 use super::Cluster;
-use super::apps::respecify;
 use super::fleet::Program;
 use super::upgrades::{Step, Wanted, Way};
 use crate::records::{Key, Overrides};
@@ -30,7 +29,7 @@ impl Cluster {
         let serial = self.last_rollout_of(program);
         let (spec, overrides) = match keep_code {
             true => (program.spec.with_limits(app.limits()), Overrides::limits(serial)),
-            false => (respecify(app, &program.spec)?, Overrides::all(serial)),
+            false => (self.apps.respecify(&program.spec)?, Overrides::all(serial)),
         };
         let wanted = Wanted {
             spec,
@@ -40,7 +39,8 @@ impl Cluster {
             overrides,
             is_rollouts: false,
         };
-        self.advance_to(id, wanted, since)
+        self.advance_to(id, wanted, since)?;
+        self.make_ordinary(id)
     }
 
     /// Call it until it says anything but `Pending`.
@@ -171,8 +171,9 @@ impl Cluster {
         };
         self.close_history(id, None);
         let Some(Program { spec: old, record, .. }) = self.fleet.program(id) else { return };
-        let old_code = self.apps.old_code(old, &spec, record.hold.is_paused());
-        if self.apps.note_upgrade(old, &spec) {
+        let revisions = self.apps.revisions(&old.app).ok();
+        let old_code = revisions.and_then(|it| it.old_code(old, record.hold.is_paused()));
+        if self.apps.note_run(Some(old), &spec) {
             self.unsaved.urgently(Key::App(spec.app.clone()));
         }
         self.keep_way_back(id, old_code.clone());
@@ -221,6 +222,7 @@ impl Cluster {
         let mut program = self.fleet.program_mut(id)?;
         let old = std::mem::replace(&mut program.spec, spec);
         (program.is_spec_dirty, program.upgrade) = (true, None);
+        program.record.has_failed_under_limits = false;
         program.keep_former_spec(&old);
         drop(program);
         self.release_module(&old.module, Key::Program(id));

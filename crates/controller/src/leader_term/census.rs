@@ -32,6 +32,7 @@ pub async fn take(stores: Stores, expected: Expected) -> Result<Census, String> 
     }
 
     let mut objects = BTreeSet::from_iter(retry(|| stores.store.list("programs/")).await?);
+    objects.retain(|it| !expected.is_obsolete(it));
     let modules = expected.objects.iter().filter(|object| matches!(object, Object::Module(_)));
     objects.extend(modules.map(Object::key));
     let mut found = stream::iter(objects).map(|it| key_of(stores, it)).buffered(READS_AT_ONCE);

@@ -332,6 +332,9 @@ pub struct ProgramRecord {
     /// From level 3 on: its last console has been read from the checkpoint store, which must not lose it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_console: bool,
+    /// From level 5 on: it has failed, and has been given no other limits or rules since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed_under_limits: bool,
     pub past: Vec<PastIncarnation>,
     pub started_at_ms: u64,
     /// The caller's id for its `start` request, by which a repeat is recognised.
@@ -415,6 +418,9 @@ pub struct LastRewind {
     /// How many calls it has left behind. The history lists them only until its first checkpoints.
     #[serde(default)]
     pub effects: u64,
+    /// The same for the files that `cp` had written.
+    #[serde(default)]
+    pub files: u64,
     #[serde(default)]
     pub is_before_upgrade: bool,
     #[serde(default)]
@@ -422,8 +428,8 @@ pub struct LastRewind {
 }
 
 impl ProgramRecord {
-    /// Whether it only keeps what a rewind has left behind. Once it has been released, retried, rewound or given new
-    /// code, it is an ordinary fork.
+    /// Whether it only keeps what a rewind has left behind. Once it has been released, retried, rewound or
+    /// upgraded, it is an ordinary fork.
     pub fn is_left(&self) -> bool {
         self.is_left_behind && self.hold == Hold::Paused
     }
@@ -432,6 +438,12 @@ impl ProgramRecord {
     pub fn belongs_to(&self) -> Option<ProgramId> {
         let parent = self.history.parent().map(|it| it.forks.last().map_or(it.id, |last| last.id));
         self.left_by.or(parent).filter(|_| self.is_left())
+    }
+
+    /// Whether it has exited within the day of an upgrade, which may be to blame. It can still be rewound.
+    pub fn has_exited_with_way_back(&self) -> bool {
+        matches!(self.outcome, Some(Outcome::Exited(_)))
+            && self.archive.hand_overs().next().is_some()
     }
 
     /// The value for its own key, which leaves out its [`Pages`].

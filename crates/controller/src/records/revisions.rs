@@ -46,17 +46,15 @@ pub struct Revision {
     /// From level 5 on: the one that was current when it was deployed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     deployed_over: Option<u64>,
+    /// From level 5 on: no program has been started on its code, or upgraded to that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untried: bool,
 }
 
 impl Revision {
     fn new(number: u64, deployed_at_ms: Option<u64>, app: App) -> Self {
-        Self { number, deployed_at_ms, app, upgraded_from: BTreeSet::new(), deployed_over: None }
-    }
-
-    /// The first of `all` that would give a program this spec, or else the first that has its code.
-    pub fn closest<'a>(all: impl Iterator<Item = &'a Self>, spec: &Spec) -> Option<&'a Self> {
-        let with_code = all.filter(|it| it.app.has_code_of(spec));
-        with_code.min_by_key(|it| it.app.limits() != spec.limits())
+        let (upgraded_from, deployed_over, is_untried) = Default::default();
+        Self { number, deployed_at_ms, app, upgraded_from, deployed_over, is_untried }
     }
 }
 
@@ -164,14 +162,24 @@ impl Revisions {
         self.iter().map(|it| &it.app.module)
     }
 
-    /// The first that would give a program this spec. A deploy thus changes no program's record.
+    /// What people are told that a program runs: one that would give it this spec.
     pub fn of(&self, spec: &Spec) -> Option<&Revision> {
-        self.iter().find(|it| it.app.specifies(spec))
+        self.with_code_of(spec).filter(|it| it.app.specifies(spec))
     }
 
-    /// The same, or else the first that has its code.
+    /// The same, or else one that has its code. Of several, it is the current one, or else the program's own.
     pub fn with_code_of(&self, spec: &Spec) -> Option<&Revision> {
-        Revision::closest(self.iter(), spec)
+        self.iter().filter(|it| it.app.has_code_of(spec)).max_by_key(|it| {
+            let (is_current, number) = (it.number == self.current.number, Some(it.number));
+            (it.app.limits() == spec.limits(), is_current, number == spec.code_revision, number)
+        })
+    }
+
+    /// The number of the one that gave a program its code. If its spec does not say, any with that code may have.
+    pub fn sources_of(&self, spec: &Spec) -> impl Iterator<Item = u64> {
+        let alike =
+            self.iter().filter(|it| spec.code_revision.is_none() && it.app.has_code_of(spec));
+        spec.code_revision.into_iter().chain(alike.map(|it| it.number))
     }
 
     /// The revision that was deployed last, or else that with this `number`, and each that it was deployed over. One
@@ -181,12 +189,18 @@ impl Revisions {
         std::iter::successors(first, |it| self.get(it.deployed_over?))
     }
 
-    /// Names the code that a program is about to leave for `new`.
-    pub fn old_code(&self, old: &Spec, new: &Spec, was_paused: bool) -> Option<OldCode> {
-        let [revision, next_revision] = [old, new]
-            .map(|it| Some(Revision::closest(self.line(None).chain(self.iter()), it)?.number));
-        let (digest, predecessor) = (Some(old.code().digest()), old.predecessor.clone());
-        Some(OldCode { revision: revision?, digest, next_revision, predecessor, was_paused })
+    /// Names the code that a program is about to leave. Its earliest source makes a rollback drop the fewest turns.
+    pub fn old_code(&self, old: &Spec, was_paused: bool) -> Option<OldCode> {
+        let last = self.line(None).chain(self.iter()).find(|it| it.app.has_code_of(old))?;
+        let alike = self.iter().filter(|it| it.app.limits() == old.limits());
+        Some(OldCode {
+            limits_revision: alike.map(|it| it.number).min(),
+            revision: last.number,
+            digest: Some(old.code().digest()),
+            code_revision: self.sources_of(old).min(),
+            predecessor: old.predecessor.clone(),
+            was_paused,
+        })
     }
 
     /// One that has the code which this `program` has left.
@@ -199,21 +213,29 @@ impl Revisions {
         self.iter().map(|it| it.number).fold(0, u64::max)
     }
 
+    /// A program has this spec. Returns whether it is the first with that code.
+    pub fn note_run(&mut self, spec: &Spec) -> bool {
+        let all = std::iter::once(&mut self.current).chain(&mut self.others);
+        let untried = all.filter(|it| it.is_untried && it.app.has_code_of(spec));
+        untried.map(|it| it.is_untried = false).count() > 0
+    }
+
     /// A program has handed its state over. Returns whether it is the first to go this way.
     pub fn note_upgrade(&mut self, old: &Spec, new: &Spec) -> bool {
         // A fork's edits are no other code.
         let old = Spec { edits: Default::default(), ..old.clone() };
-        let [from, to] = [&old, new].map(|it| self.with_code_of(it).map(|it| it.number));
+        let [from, to] = [&old, new].map(|spec| {
+            let own = spec.code_revision.and_then(|it| self.get(it));
+            own.or_else(|| self.with_code_of(spec)).map(|it| it.number)
+        });
         let mut all = std::iter::once(&mut self.current).chain(&mut self.others);
         all.find(|it| Some(it.number) == to).is_some_and(|it| it.upgraded_from.insert(from))
     }
 
     /// Where programs were before they came to the code of `left`, if that was neither `target`'s nor any later code.
-    pub fn origins_besides(&self, target: &Revision, left: &Revision) -> BTreeSet<Option<u64>> {
+    pub fn origins_besides(&self, target: &Revision, left: &Spec) -> BTreeSet<Option<u64>> {
         let is_later = |it: &Revision| it.number > target.number;
-        // Programs may have come to that code under an earlier number, if it has been deployed again.
-        let alike = self.iter().filter(|it| it.app.code() == left.app.code());
-        let mut unread = Vec::from_iter(alike);
+        let mut unread = Vec::from_iter(self.sources_of(left).filter_map(|it| self.get(it)));
         let (mut seen, mut origins) = (BTreeSet::new(), BTreeSet::new());
         while let Some(revision) = unread.pop() {
             for from in revision.upgraded_from.iter().filter(|it| seen.insert(**it)) {
@@ -236,8 +258,10 @@ impl Revisions {
         self.end_canary();
         self.rollouts_mut().for_each(|it| _ = it.newest_revision.get_or_insert(newest));
         let deployed_over = Some(self.current.number);
+        let is_untried = self.iter().all(|it| it.is_untried || it.app.code() != app.code());
         self.make_current(Revision {
             deployed_over,
+            is_untried,
             ..Revision::new(newest + 1, Some(at_ms), app)
         });
         while self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX {

@@ -95,6 +95,12 @@ pub struct Rewound {
     pub effects: Vec<SentEffect>,
     /// How many more of those there are.
     pub unlisted_effects: u64,
+    /// The last of the files that `cp` has written since the moment, which it no longer has as they were then.
+    #[serde(default)]
+    pub files: Vec<String>,
+    /// How many more of those there are.
+    #[serde(default)]
+    pub unlisted_files: u64,
     /// How many of the moment's alarms it lacks because nothing that is kept says whether they have fired.
     #[serde(default)]
     pub alarms_in_doubt: u64,

@@ -55,7 +55,12 @@ fn a_failed_program_is_rewound_at_its_own_url_and_uses_no_key_again() -> Result<
         let history = &json_of(&cluster, &["inspect", kept])?["history"];
         Ok(history["latest"]["parent"]["spans"] == json!([]))
     })?;
-    // A fork's replay prints nothing of its parent's past, but fails if it cannot read that.
+    let turn = json_of(&cluster, &["trace", kept, "--turn", &fatal.to_string()])?;
+    assert_eq!(turn[0]["input"], format!("poison http://{address}/pay"));
+    // A fork's replay prints nothing of its parent's past, but fails if that lacks any chunk.
+    let parent = &json_of(&cluster, &["inspect", kept])?["history"]["latest"]["parent"];
+    let stored = parent["segments"].as_array().and_then(|it| it.last()).map(|it| &it["chunks"]);
+    assert_eq!(stored.unwrap()["end"], parent["rescue"]["chunks"]);
     cluster.cli(&["replay", kept])?;
     wait::until("a green status", || Ok(json_of(&cluster, &["status"])?["problems"] == json!([])))
 }
@@ -251,14 +256,22 @@ fn a_program_whose_new_code_has_failed_is_rewound_to_its_old_code_and_files() ->
     Ok(())
 }
 
-/// The bug is open: see `journal/bugs/a-plain-rewind-dropped-a-copied-file.md`.
 #[test]
-fn expected_failure_a_rewind_names_the_files_of_cp_that_it_discards() -> Result<()> {
-    let (cluster, file) = (cluster("")?, tempfile::NamedTempFile::new()?);
-    User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("count")?;
+fn a_rewind_names_the_files_of_cp_that_it_discards_and_no_others() -> Result<()> {
+    let (cluster, file) = (cluster("[history]\nkeep = '1h'")?, tempfile::NamedTempFile::new()?);
+    let copy = |to: &str| cluster.cli(&["cp", &file.path().to_string_lossy(), to]);
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    user.ask("count")?;
+    last_turn(&cluster, "a")?;
+    copy("a:/tmp/kept")?;
+    user.ask("count")?;
     let discarded = last_turn(&cluster, "a")?.to_string();
-    cluster.cli(&["cp", &file.path().to_string_lossy(), "a:/tmp/invoice"])?;
+    copy("a:/tmp/invoice")?;
+    deploy(&cluster, "env.CODE = '2'\n[history]\nkeep = '1h'")?;
+    cluster.cli(&["upgrade", "a"])?;
+    copy("a:/tmp/receipt")?;
+    await_state(&cluster, "a", "sleeping")?;
     let told = cluster.cli(&["rewind", "a", "--before", &discarded])?;
-    assert!(!told.contains("/tmp/invoice"), "a known issue has been fixed");
+    assert!(told.contains("since then:\n  /tmp/invoice\n  /tmp/receipt\n"), "{told}");
     Ok(())
 }

@@ -173,6 +173,40 @@ fn a_rewinding_rollback_finds_the_moment_of_an_upgrade_that_recovery_no_longer_k
 }
 
 #[test]
+fn programs_that_have_exited_since_their_upgrade_come_back_at_their_urls() -> Result<()> {
+    let cluster = long_sleep::cluster("")?;
+    let programs = ["early", "late", "named"].map(|name| cluster.start("probe", name, &[]));
+    let programs = programs.into_iter().collect::<Result<Vec<_>>>()?;
+    for program in &programs {
+        assert_eq!(User::connect(program, "anchor-0")?.ask("count")?, "1");
+    }
+    deploy(&cluster, "env.CODE = 'bad'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    for program in &programs {
+        if program.name != "early" {
+            long_sleep::await_long_sleep(&cluster, &program.name)?;
+        }
+        let mut user = User::connect(program, "anchor-0")?;
+        assert_eq!(user.ask("count")?, "2");
+        user.send("exit 0")?;
+        await_state(&cluster, &program.name, "exited")?;
+        assert!(User::connect(program, "anchor-0").is_err());
+    }
+
+    let rewound = json_of(&cluster, &["rewind", "named"])?;
+    let mut user = User::connect(&programs[2], "anchor-0")?;
+    assert_eq!([user.ask("count")?, user.ask("env CODE")?], ["3", "bad"], "{rewound}");
+    let report = json_of(&cluster, &["rollback", "probe", "--rewind"])?;
+    assert!(report["rewound"] == 3 && report["held"] == json!(["early", "late"]), "{report}");
+    move_then_crash(&cluster, "late")?;
+    for program in &programs {
+        let mut user = User::connect(program, "anchor-0")?;
+        assert_eq!([user.ask("count")?, user.ask("env CODE")?], ["2", ""]);
+    }
+    wait::until("a green status", || Ok(json_of(&cluster, &["status"])?["problems"] == json!([])))
+}
+
+#[test]
 fn a_rollback_to_code_that_only_a_later_program_has_run_is_refused_and_can_name_another()
 -> Result<()> {
     let cluster = cluster("")?;

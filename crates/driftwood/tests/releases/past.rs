@@ -124,6 +124,8 @@ fn check(client: &Client) -> Result<()> {
     assert_eq!(tell(client, "early", "e")?, "ae ae");
     let (left, freed) = (left_by(client, "kept")?, left_by(client, "freed")?);
     turn_of(client, &left, "b")?;
+    client.cli(&["rewind", "kept", "--before", &turn_of(client, "kept", "b")?])?;
+    assert_eq!(tell(client, "kept", "j")?, "aj aj");
 
     for name in ["kept", "freed"] {
         client.cli(&["stop", name])?;

@@ -129,7 +129,9 @@ impl Lister {
                     chunks: chunk..chunk + 1,
                     has_exact_start: true,
                     is_cut_short: false,
-                    is_left_behind: point.left_behind_from.is_some_and(|it| it <= number),
+                    // The past's rewinds tell the rest, but lack the turns that level 4 left in the journal.
+                    is_left_behind: point.left_behind_from.is_some_and(|it| it <= number)
+                        && !point.lineage.spans.is_empty(),
                 };
                 self.handle_turn(entry);
             }

@@ -1,4 +1,5 @@
-//! What a program has done since the moment that a [review](super::review) has found: its calls, and its alarms.
+//! What a program has done since the moment that a [review](super::review) has found: its calls, its alarms,
+//! and the files that it has been given.
 
 use driftwood_protocol::alarms::{Doubts, Watched};
 use driftwood_protocol::fork::{EFFECTS_LISTED_MAX, SentEffect};
@@ -10,8 +11,8 @@ use driftwood_protocol::turn::TurnNumber;
 use super::Restorer;
 
 impl Restorer {
-    /// Finds out which of the moment's alarms have not fired, if the `end` has forgotten any firing.
-    pub(super) async fn settle_alarms(
+    /// Replays up to the moment, if the `end` has forgotten any firing, or may have files that the moment lacks.
+    pub(super) async fn look_back(
         &self,
         review: &Review,
         period: &Period,
@@ -19,14 +20,28 @@ impl Restorer {
         end: &Sighting,
     ) -> Result<(), NotFound> {
         // A moment from before it was forked has its parent's alarms, which are dropped.
-        if found.carried.firings.forgotten_ms == 0 || period.spec.id != review.spec.id {
+        let has_doubts = found.carried.firings.forgotten_ms > 0 && period.spec.id == review.spec.id;
+        let next = TurnNumber(end.carried.last_turn.saturating_add(1));
+        if !has_doubts && !end.placed.may_follow(found.turns.map_or(next, |it| it.first)) {
             return Ok(());
         }
         let then = self.sight(&Period { until: found.chunks, ..period.clone() }, None).await?;
+        found.files = end.placed.since(&then.placed);
+        if has_doubts { self.settle_alarms(review, &then, found, end).await } else { Ok(()) }
+    }
+
+    /// Finds out which of the alarms that were pending `then` have not fired.
+    async fn settle_alarms(
+        &self,
+        review: &Review,
+        then: &Sighting,
+        found: &mut Found,
+        end: &Sighting,
+    ) -> Result<(), NotFound> {
         // Earlier levels have no records of firings, and what a rewind has left behind was not watched to its end.
         let (is_noted, nothing) = (then.unmarked.is_none(), Watched::default());
-        let watched = if is_noted && found.returns_to.is_none() { &end.watched } else { &nothing };
-        let mut doubts = Doubts::new(&then, &found.carried.firings, watched);
+        let watched = if is_noted && !found.is_left_behind { &end.watched } else { &nothing };
+        let mut doubts = Doubts::new(then, &found.carried.firings, watched);
         if is_noted && !doubts.are_settled() {
             let place = |uid: &str, chunks| Place { uid: uid.into(), chunks };
             let moment = (place(&found.uid, found.chunks), then.carried.last_turn);

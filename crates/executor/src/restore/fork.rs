@@ -28,7 +28,10 @@ impl Restorer {
         let mut past = match parent.last_rescue() {
             Some(rescue) => {
                 let tail = self.tail(&parents, &lineage).await?;
-                self.replay_until(&parents, &lineage, &tail, rescue.chunks, rescue.cut).await?
+                let past =
+                    self.replay_until(&parents, &lineage, &tail, rescue.chunks, rescue.cut).await?;
+                rescue.check_reached(past.restored.chunks).map_err(RestoreError::Missing)?;
+                past
             }
             None => self.rebuild_parent(&parents, &lineage).await?,
         };

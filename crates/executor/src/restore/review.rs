@@ -3,6 +3,7 @@
 //! The latest lineage is replayed to its end. If the moment is older, so is the one lineage that has it, which
 //! recovery or `[history]` keeps. A program that has diverged has no end to replay to, so its records are only read.
 
+use driftwood_protocol::past::{Parting, Past, Place};
 use driftwood_protocol::rewind::{
     Before, Found, NotFound, Period, Purpose, Review, Sighting, Turns, Unmarked,
 };
@@ -46,9 +47,10 @@ impl Restorer {
         let (last, end) = self.find_end(&review, &periods, sought).await?;
         let (period, mut found) = self.find(&review, &periods, last, &end).await?;
         if has_stopped && review.purpose != Purpose::Fork {
-            self.settle_alarms(&review, &period, &mut found, &end).await?;
+            self.look_back(&review, &period, &mut found, &end).await?;
         }
-        Ok(Box::new(Found { durable, ..found }))
+        let end_chunks = (!review.has_only_points).then_some(end.chunks);
+        Ok(Box::new(Found { durable, end_chunks, ..found }))
     }
 
     /// The `end` is that of the `last` of the `periods`.
@@ -128,35 +130,22 @@ impl Restorer {
         end: &Sighting,
     ) -> Result<Option<(Period, Found)>, NotFound> {
         let past = &review.past;
-        // The program may have turns from before it that it lacks, if it was left behind.
-        let (led, present) = (past.turns_before(number), past.turns_before(TurnNumber(u64::MAX)));
-        let has_led = |it: TurnNumber| led.iter().any(|run| run.contains(&it.0));
-        let ends = led.iter().map(|it| it.end).chain(present.iter().map(|it| it.start));
-        let is_parting =
-            |it: &u64| present.iter().any(|run| run.contains(it)) && !has_led(TurnNumber(*it));
-        let first = ends.filter(is_parting).fold(number, |min, it| min.min(TurnNumber(it)));
-
         let listing = self.list_turns(past, &Selection::from_turn(number)).await;
         let Some(entry) = listing.turns.first().filter(|it| it.number == number) else {
             let gap = listing.gaps.first().filter(|it| it.first <= number);
             return gap.map_or(Ok(None), |it| Err(missing(number, it)));
         };
-        let mut marks = past.points.iter().filter(|it| it.uid == entry.uid);
-        if marks.any(|it| it.left_behind_from.is_some_and(|from| from <= number))
-            && review.purpose != Purpose::Fork
-        {
-            let why = format!(
-                "an earlier release has left turn {number} behind without noting which turns led to \
-                 it, so only a fork leads there"
-            );
-            return Err(NotFound::Refused { why, choices: Vec::new() });
+        if review.purpose != Purpose::Fork {
+            self.check_line_is_known(past, &entry.uid, number).await?;
         }
         let Some(place) = entry.before() else { return Ok(None) };
         let then = self.spec_of(past, &place.uid).await.map_err(unread)?;
         let Some(period) = Period::archived(past, &review.spec, &then, place.chunks) else {
             return Ok(None);
         };
-        let mut found = outcome(Aim::Turn(number), false, &Sighting::default(), end);
+        let (mut found, parting) =
+            outcome(past, Aim::Turn(number), false, &Sighting::default(), end);
+        let has_led = |it| parting.has_led(it);
         add_calls(&mut found, calls_in(&listing, has_led));
         // Only the replay can count the calls that the index lacks.
         let is_whole = listing.gaps.is_empty() && !listing.has_more;
@@ -168,21 +157,35 @@ impl Restorer {
             let count = end.carried.effects.saturating_sub(seen.carried.effects);
             add_calls(&mut found, (Vec::new(), count));
         }
-        if first < number {
+        if let Some(first) = parting.turns.map(|it| it.first).filter(|it| *it < number) {
             let selection = Selection { numbers: first.0..number.0, ..Selection::from_turn(first) };
             let (calls, count) = calls_in(&self.list_turns(past, &selection).await, has_led);
             let count = count + found.unlisted_effects + found.effects.len() as u64;
             add_calls(&mut found, (calls, count));
         }
-        let found = Found {
-            uid: place.uid,
-            chunks: place.chunks,
-            may_recur: entry.cause == Cause::Stream,
-            turns: found.turns.map(|it| Turns { first, ..it }),
-            returns_to: entry.is_left_behind.then_some(number),
-            ..found
-        };
-        Ok(Some((period, found)))
+        let (Place { uid, chunks }, may_recur) = (place, entry.cause == Cause::Stream);
+        Ok(Some((period, Found { uid, chunks, may_recur, ..found })))
+    }
+
+    /// Level 4 forgot where a rewind had gone once a later one went further back. Only upgrades hide nothing.
+    async fn check_line_is_known(
+        &self,
+        past: &Past,
+        uid: &str,
+        number: TurnNumber,
+    ) -> Result<(), NotFound> {
+        let waits = || NotFound::Interrupted("its turns have yet to be copied to the store".into());
+        for pair in past.lives_left_with(uid, number).ok_or_else(waits)?.windows(2) {
+            let next = self.spec_of(past, pair[1]).await.map_err(unread)?;
+            if next.predecessor.as_deref() != Some(pair[0]) {
+                let why = format!(
+                    "an earlier release has rewound it both before and after turn {number}, and has not \
+                     noted which turns led to that, so only a fork leads there"
+                );
+                return Err(NotFound::Refused { why, choices: Vec::new() });
+            }
+        }
+        Ok(())
     }
 
     /// `seen` is the replay that has the moment. What lies between its end and the `end` has not been replayed.
@@ -195,7 +198,8 @@ impl Restorer {
         end: &Sighting,
     ) -> Found {
         let uid = period.spec.uid.clone();
-        let mut found = Found { uid, ..outcome(aim, period.reaches_end, &seen, end) };
+        let (found, parting) = outcome(&review.past, aim, period.reaches_end, &seen, end);
+        let mut found = Found { uid, ..found };
         if period.reaches_end {
             return found;
         }
@@ -204,7 +208,7 @@ impl Restorer {
         let later = (end.carried.effects.saturating_sub(seen.carried.effects))
             .max(end.issued_effects.saturating_sub(own));
         let count = later.saturating_add(seen.unlisted_effects) + seen.effects.len() as u64;
-        if let Some(Turns { first, .. }) = found.turns {
+        if let Some(Turns { first, .. }) = parting.skipped {
             let listing = self.list_turns(&review.past, &Selection::from_turn(first)).await;
             add_calls(&mut found, calls_in(&listing, |_| false));
         }
@@ -402,13 +406,23 @@ fn choices(end: &Sighting, periods: &[Period]) -> Vec<(TurnNumber, String)> {
 }
 
 /// What the replay that has `seen` the moment says, and the `end`.
-fn outcome(aim: Aim, reaches_end: bool, seen: &Sighting, end: &Sighting) -> Found {
-    let first = match aim {
+fn outcome(
+    past: &Past,
+    aim: Aim,
+    reaches_end: bool,
+    seen: &Sighting,
+    end: &Sighting,
+) -> (Found, Parting) {
+    let next = match aim {
         Aim::Turn(number) => number,
         Aim::Upgrade => TurnNumber(seen.carried.last_turn.saturating_add(1)),
         _ => TurnNumber(end.carried.last_turn.saturating_add(1)),
     };
-    let last = end.turns.last().map(|(turn, _)| turn.number).filter(|last| *last >= first);
+    let last = end.turns.last().map(|(turn, _)| turn.number);
+    let parting = past.parting(next, last, end.carried.last_turn);
+    let is_left_behind = parting.is_left_behind && matches!(aim, Aim::Turn(_));
+    // The life that it returns to may have been paused for a timer that had acted in an earlier one.
+    let first_unseen = if is_left_behind { parting.first_lacking() } else { next };
     let sought = seen.sought.or(end.sought).map(|(turn, _)| turn);
     let cause = sought.map(|it| it.cause);
     // Like a timer's turn, what new code has begun as it took over goes on by itself.
@@ -418,19 +432,22 @@ fn outcome(aim: Aim, reaches_end: bool, seen: &Sighting, end: &Sighting) -> Foun
     if !reaches_end && seen.unmarked.is_some() {
         carried.firings.forgotten_ms = end.wall_ms;
     }
-    Found {
+    let found = Found {
         reaches_end,
-        turns: last.map(|last| Turns { first, last }),
+        turns: parting.turns,
+        skipped: parting.skipped,
+        is_left_behind,
         is_unfinished: end.is_unfinished || end.rested_after < end.chunks,
         has_timers_turn: is_takeover
             || end.unmarked.is_some()
-            || end.carried.last_timers_turn >= first.0,
+            || end.carried.last_timers_turn >= first_unseen.0,
         may_recur: cause == Some(Cause::Stream),
         effects: seen.effects.clone(),
         unlisted_effects: seen.unlisted_effects,
         carried,
         ..Found::default()
-    }
+    };
+    (found, parting)
 }
 
 #[cfg(test)]
@@ -467,6 +484,25 @@ mod tests {
             assert!(matches!(aim_of(&review, &end, &[]), Err(NotFound::Refused { .. })));
             let chosen = Review { before: Some(Before::Turn(number)), ..review };
             assert_eq!(aim_of(&chosen, &end, &[]), Ok(Aim::Turn(number)));
+        }
+    }
+
+    #[test]
+    fn a_return_to_a_life_that_lacks_a_timers_turn_is_paused_whichever_life_had_that() {
+        let turns = |(first, last)| Turns { first: TurnNumber(first), last: TurnNumber(last) };
+        for (rewinds, to, is_paused) in [
+            (&[(2, 4), (4, 6)][..], 6, true),
+            (&[(2, 4), (6, 6)], 6, true),
+            (&[(4, 4), (6, 6)], 6, false),
+            (&[(2, 4), (4, 6)], 7, false),
+        ] {
+            let past =
+                Past { rewinds: rewinds.iter().copied().map(turns).collect(), ..Past::default() };
+            let mut end = Sighting::default();
+            (end.carried.last_turn, end.carried.last_timers_turn) = (7, 3);
+            let (found, _) =
+                outcome(&past, Aim::Turn(TurnNumber(to)), false, &Sighting::default(), &end);
+            assert_eq!(found.has_timers_turn, is_paused, "{rewinds:?}");
         }
     }
 

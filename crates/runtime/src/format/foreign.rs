@@ -42,7 +42,7 @@ convert!(struct ModuleHash(String));
 convert!(struct Spec as stored::Spec {
     id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
     predecessor,
-} without { resume_ms, own_env, file_limits, history });
+} without { resume_ms, own_env, file_limits, history, code_revision });
 convert!(enum Change as stored::Change {
     Directory, Symlink(target), Piece(piece), DirectoryWithMode(mode),
 });

@@ -17,6 +17,14 @@ pub(crate) struct Addendum {
     pub alarm_calls: BTreeMap<u64, u64>,
     pub partial_files: Vec<PartialFile>,
     pub has_copy_since_rest: bool,
+    pub placed: Placed,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Placed {
+    pub count: u64,
+    pub last: Vec<(u64, String)>,
+    pub before_turn: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use driftwood_protocol::alarms::Watched;
+use driftwood_protocol::placed::Placed;
 use driftwood_protocol::rewind::Firings;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, FormatLevel, Spec};
@@ -36,6 +37,7 @@ use self::entropy::Entropy;
 pub(crate) use self::entropy::{MAX_DRAW_BYTES, Seed};
 pub(crate) use self::error::Error;
 use self::fs::FileSystem;
+pub(crate) use self::fs::decode_changes;
 pub(crate) use self::fs::{AFTER_DOTS, Bundle, Gathering, Inode, Kind, NameError, Open, Pages};
 pub use self::fs::{FILES_MEMORY, Files};
 pub(crate) use self::grants::Grants;
@@ -72,6 +74,7 @@ pub(crate) struct Host {
     pub alarms: Alarms,
     pub firings: Firings,
     pub watched: Watched,
+    pub placed: Placed,
     pub turns: Turns,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
@@ -96,6 +99,7 @@ impl Host {
             alarms: Alarms::default(),
             firings: Firings::default(),
             watched: Watched::default(),
+            placed: Placed::default(),
             turns: Turns::default(),
             wait,
             memory_limit: MemoryLimit::default(),
@@ -157,8 +161,15 @@ impl Host {
             Record::Awaited(socket) => self.net.handle_wait(socket),
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
             Record::Copy { id, changes, gathering } => {
-                let has_placed = self.fs.copy_in(id, changes, gathering, self.clock.wall())?;
-                self.turns.has_copy_since_rest |= has_placed && gathering == Gathering::Unnamed;
+                let changes = decode_changes(changes)?;
+                let placed = self.fs.copy_in(id, &changes, gathering, self.clock.wall())?;
+                for (path, change) in placed.into_iter().filter(|_| gathering == Gathering::Unnamed)
+                {
+                    self.turns.has_copy_since_rest = true;
+                    if change.ends_file() {
+                        self.placed.add(id, path, self.turns.next_number());
+                    }
+                }
             }
             Record::DropPartialFile(version) => self.fs.drop_partial_file(version),
             Record::AlarmOfCall(alarm) => self.net.streams.name_alarm_call(alarm),
@@ -344,7 +355,8 @@ impl Host {
 
 convert!(struct Host as stored::Host {
     clock, entropy, console, fs, net, grants, alarms, wait, memory_limit, exit_code, digest,
-} without { spec, interface, turns, firings, watched });
+} without { spec, interface, turns, firings, watched, placed });
+convert!(struct Placed as stored::Placed { count, last, before_turn });
 
 impl Host {
     pub fn store_appendix(&self) -> stored::Appendix {
@@ -364,11 +376,13 @@ impl Host {
             alarm_calls: self.net.streams.store_alarm_calls(),
             partial_files: self.fs.store_partial_files(),
             has_copy_since_rest: self.turns.has_copy_since_rest,
+            placed: self.placed.store(),
         }
     }
 
     /// Of a predecessor's, new code needs only what belongs to its files.
     pub fn inherit_from_addendum(&mut self, addendum: stored::Addendum) -> Result<(), Malformed> {
+        self.placed = Convert::load(addendum.placed)?;
         self.fs.load_partial_files(addendum.partial_files)
     }
 
@@ -380,7 +394,9 @@ impl Host {
             alarm_calls,
             partial_files,
             has_copy_since_rest,
+            placed,
         } = addendum;
+        self.placed = Convert::load(placed)?;
         self.net.streams.load_alarm_calls(alarm_calls)?;
         self.fs.load_partial_files(partial_files)?;
         self.turns.has_copy_since_rest = has_copy_since_rest;

@@ -77,6 +77,7 @@ impl Lookout {
                 || host.exit_code().is_some() && is_in_last_turn,
             is_joined: turns.is_joined,
             has_copy_since_rest: turns.has_copy_since_rest,
+            placed: host.placed.clone(),
             alarms: host.alarms.pending().take(PENDING_MAX).collect(),
             watched: host.watched.clone(),
             rested_after: seen.chunks.saturating_sub(turns.chunks_since_rest),

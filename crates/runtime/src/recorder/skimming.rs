@@ -8,12 +8,13 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::rewind::{CARRIED_MAX, CHOICES_MAX, Carried, RECENT_NAMES_MAX, Sighting};
 use driftwood_protocol::trace::Note;
-use driftwood_protocol::turn::Cause;
+use driftwood_protocol::turn::{Cause, TurnNumber};
 
 use crate::chunk::records_in;
 use crate::format::{Convert, decode_whole, stored};
 use crate::host::{
-    Arrival, Mark, Streams, decode_firings, decode_watched, fingerprint_of, last_of_keys,
+    Arrival, Gathering, Mark, Streams, decode_changes, decode_firings, decode_watched,
+    fingerprint_of, last_of_keys,
 };
 use crate::record::Record;
 
@@ -55,6 +56,12 @@ pub fn skim(seen: &mut Sighting, chunks: impl IntoIterator<Item = impl AsRef<[u8
                     let firings = decode_firings(bytes).unwrap_or_default();
                     carried.firings.extend(&firings);
                     seen.watched.handle_firings(&firings.last);
+                }
+                Record::Copy { id, changes, gathering: Gathering::Unnamed } => {
+                    let changes = decode_changes(changes).unwrap_or_default();
+                    for (path, _) in changes.iter().filter(|it| it.1.ends_file()) {
+                        seen.placed.add(id, path, TurnNumber(carried.last_turn.saturating_add(1)));
+                    }
                 }
                 Record::Watched(bytes) => seen.watched = decode_watched(bytes).unwrap_or_default(),
                 Record::Note(bytes) if matches!(decode_whole(bytes), Ok(Note::Called { .. })) => {

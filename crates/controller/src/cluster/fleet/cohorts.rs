@@ -1,7 +1,6 @@
 //! Each app's programs by what they run, so that neither `apps` nor a rollout looks at those that need nothing.
 //!
-//! A program's record names no revision, since a deploy changes no record. A **cohort** is the programs whose specs
-//! are alike in all that a revision decides, so one of them tells the revision of all.
+//! A **cohort** is the programs whose specs are alike in all that a revision decides, so one of them stands for all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +18,8 @@ pub enum Health {
     Paused,
     HandingBack,
     Failed,
+    /// With code 0, and within the day of an upgrade.
+    Exited,
 }
 
 /// All of a program that the index depends on. One that will never run again is in no cohort.
@@ -28,7 +29,7 @@ pub type Entry = Option<(Arc<Spec>, Health)>;
 pub struct Cohort {
     /// That of some program which is or was a member.
     pub spec: Arc<Spec>,
-    members: [BTreeSet<ProgramId>; 4],
+    members: [BTreeSet<ProgramId>; 5],
 }
 
 impl Cohort {
@@ -40,9 +41,16 @@ impl Cohort {
         self.members.iter().flatten().copied()
     }
 
-    /// How many have not failed.
+    /// How many have neither failed nor exited.
     pub fn living(&self) -> usize {
-        self.members.iter().map(BTreeSet::len).sum::<usize>() - self.those(Health::Failed).len()
+        [Health::Well, Health::Paused, Health::HandingBack]
+            .map(|it| self.those(it).len())
+            .iter()
+            .sum()
+    }
+
+    pub fn has_only_exited(&self) -> bool {
+        self.living() + self.those(Health::Failed).len() == 0
     }
 }
 
@@ -60,8 +68,10 @@ impl Program {
     /// A fork that keeps what a rewind has left behind stays as it is, until somebody releases it.
     pub fn health(&self) -> Option<Health> {
         let record = &self.record;
-        let is_kept = record.is_left();
-        (self.needs_module() && !record.stopping && !self.removed && !is_kept).then_some(match () {
+        let has_exited = record.has_exited_with_way_back();
+        let may_run = has_exited || self.needs_module() && !record.stopping;
+        (may_run && !self.removed && !record.is_left()).then_some(match () {
+            () if has_exited => Health::Exited,
             () if record.outcome.is_some() => Health::Failed,
             () if record.hold == Hold::Paused => Health::Paused,
             () if record.hold.is_handing_back() => Health::HandingBack,
@@ -106,7 +116,7 @@ impl Cohorts {
 }
 
 fn digest(spec: &Spec) -> u128 {
-    xxh3_128(&to_json(&(spec.code(), &spec.own_env, spec.limits())))
+    xxh3_128(&to_json(&(spec.code(), spec.code_revision, &spec.own_env, spec.limits())))
 }
 
 impl Fleet {

@@ -395,6 +395,7 @@ impl Program {
         (self.failover, self.placement_failure, self.give_ups) = (None, None, None);
         (self.needs_owner_at, self.is_stop_forced) = (None, false);
         self.record.stopping = !self.needs_module();
+        self.record.has_failed_under_limits = self.needs_module();
     }
 
     /// **The rule for dropping a history:** but for `rm`, it goes only once the console has been read from the store.

@@ -212,6 +212,10 @@ impl Cluster {
                 roll.handle_done(id, has_run_anew, now);
                 if tried.has_rewound && program.record.hold.is_held() {
                     roll.note(id, Hitch::Held, String::new());
+                } else if program.record.epoch == tried.epoch
+                    && program.health() == Some(Health::Failed)
+                {
+                    roll.note(id, Hitch::HadFailed, String::new());
                 }
                 // Another of its app's rollouts may have waited for this one.
                 return self.sort_in_roll(id);
@@ -344,7 +348,7 @@ fn why_ended(program: &Program) -> Option<String> {
         Outcome::Failed(why) => format!("`{name}` has failed: {why}"),
         Outcome::Diverged(why) => format!("`{name}` has diverged: {why}"),
         Outcome::Exited(_) => format!(
-            "`{name}` has exited just after its upgrade; `driftwood fork` can rescue it for a day"
+            "`{name}` has exited just after its upgrade; `driftwood rewind` can bring it back for a day"
         ),
         Outcome::Stopped => return None,
     })

@@ -13,7 +13,7 @@
 use driftwood_protocol::Spec;
 use driftwood_protocol::code::Limits;
 
-use super::way_back::WayBack;
+use super::way_back::{Standing, WayBack};
 use crate::cluster::apps::respecify;
 use crate::cluster::fleet::{Health, Program};
 use crate::records::{Overrides, Revision, Revisions, Rollout};
@@ -79,6 +79,20 @@ pub fn next_step<'a>(revisions: &'a Revisions, program: &Program) -> Option<(Aim
     Some((aim, due))
 }
 
+/// No rollout acts on a program that has ended, has been left behind or has come from a backup. What is made of its
+/// past has the limits and rules that they would have given it.
+pub fn missed_limits<'a>(revisions: &'a Revisions, program: &'a Program) -> Option<Limits<'a>> {
+    let is_passed_over =
+        program.health().is_none_or(|it| it == Health::Exited) || program.record.is_from_backup;
+    let gives_limits = |it: &Aim| match it.rollout.kind {
+        RolloutKind::Canary { .. } => false,
+        RolloutKind::Rollback { .. } => it.takes_limits_back(program, Health::Well) == Due::Limits,
+        _ => it.rollout.stopped.is_none(),
+    };
+    let mut aims = Aim::all(revisions).filter(|it| is_passed_over && it.covers(program));
+    aims.find(gives_limits).map(|it| it.limits_for(program))
+}
+
 impl<'a> Aim<'a> {
     pub fn new(revisions: &'a Revisions, rollout: &'a Rollout, target: &'a Revision) -> Self {
         Self { rollout, target, revisions, limits_from: (rollout, target) }
@@ -108,11 +122,11 @@ impl<'a> Aim<'a> {
             || matches!(self.rollout.kind, RolloutKind::Rollback { rewinds: true, .. })
     }
 
-    /// The revision whose code a rollback takes from a program with this spec, if it does.
+    /// If a rollback takes a program's code away, the last revision with that code, whose `[upgrade]` counts.
     pub fn left_by(self, spec: &Spec) -> Option<&'a Revision> {
-        let known = self.revisions.iter().filter(|it| self.rollout.knows(it.number));
-        let left = Revision::closest(known, spec).filter(|it| self.withdraws(it));
-        left.filter(|_| !self.target.app.has_code_of(spec))
+        let withdrawn = self.revisions.iter().filter(|it| self.withdraws(it.number));
+        let last = withdrawn.filter(|it| it.app.has_code_of(spec)).max_by_key(|it| it.number);
+        last.filter(|_| self.standing_of(spec) == Some(Standing::Withdrawn))
     }
 
     /// Nothing, unless this is the rollout that acts on the program next.
@@ -125,7 +139,7 @@ impl<'a> Aim<'a> {
     pub fn spec_for(self, program: &Program, takes_code: bool) -> Result<Spec, Refusal> {
         let limits = self.limits_for(program);
         Ok(match takes_code {
-            true => respecify(&self.target.app, &program.spec)?.with_limits(limits),
+            true => respecify(self.target, &program.spec)?.with_limits(limits),
             false => program.spec.with_limits(limits),
         })
     }
@@ -133,18 +147,17 @@ impl<'a> Aim<'a> {
     /// What a rollback makes of a program that it rewinds to a moment at which that was `then`.
     pub fn spec_after_rewind(self, program: &Program, then: &Spec, hands_back: bool) -> Spec {
         let limits = self.limits_for(program);
-        // That code only gives its state, and may be short of memory for it. But it must not pass for another revision.
+        // That code only gives its state, and may be short of memory for it.
         if hands_back {
             let memory_bytes = then.memory_bytes.max(limits.memory_bytes);
-            let raised = Spec { memory_bytes, ..then.clone() };
-            return if self.left_by(&raised) == self.left_by(then) { raised } else { then.clone() };
+            return Spec { memory_bytes, ..then.clone() };
         }
+        // Code that is older than the target has those of its hand-over again, unless they are withdrawn.
         let has_later_limits = self.limits_from.0.serial != self.rollout.serial;
-        let mut earlier = self.revisions.iter().filter(|it| it.number <= self.target.number);
-        match earlier.find(|it| it.app.has_code_of(then)).filter(|_| !has_later_limits) {
-            Some(own) if !self.target.app.has_code_of(then) => then.with_limits(own.app.limits()),
-            _ => then.with_limits(limits),
-        }
+        let own = program.old_code_of(&then.uid).flatten().and_then(|it| it.limits_revision);
+        let own = own.filter(|it| *it <= self.target.number).and_then(|it| self.revisions.get(it));
+        let own = own.filter(|_| !has_later_limits && !self.target.app.has_code_of(then));
+        then.with_limits(own.map_or(limits, |it| it.app.limits()))
     }
 
     /// What keeps the rollouts beneath this one from undoing its step.
@@ -164,10 +177,8 @@ impl<'a> Aim<'a> {
         program.id() < self.rollout.programs_before && !self.rollout.spares(program.id())
     }
 
-    fn withdraws(self, revision: &Revision) -> bool {
-        self.rollout.is_rollback()
-            && revision.number > self.target.number
-            && self.rollout.knows(revision.number)
+    pub(super) fn withdraws(self, revision: u64) -> bool {
+        self.rollout.is_rollback() && revision > self.target.number && self.rollout.knows(revision)
     }
 
     fn limits_for<'p>(self, program: &'p Program) -> Limits<'p>
@@ -193,15 +204,19 @@ impl<'a> Aim<'a> {
             && !has_own_code
             && !self.target.app.has_code_of(&program.spec);
         match self.rollout.kind {
+            RolloutKind::Rollback { rewinds: true, .. } if health == Health::Exited => {
+                let due = self.takes_code_back(program, true).filter(|_| !has_own_code);
+                due.filter(|it| *it == Due::RewindUpgrade).unwrap_or(Due::Nothing)
+            }
+            _ if health == Health::Exited => Due::Nothing,
             RolloutKind::Rollback { rewinds, .. } => match self.takes_code_back(program, rewinds) {
                 Some(_) if has_own_code => {
                     Due::Impossible("it was changed by hand, or has refused this rollback")
                 }
                 Some(Due::Upgrade) if health == Health::Failed => Due::RewindFailure,
                 Some(due) => due,
-                None if !lacks_limits || !self.takes_limits_back(&program.spec) => Due::Nothing,
-                None if health == Health::Failed => Due::RewindFailure,
-                None => Due::Limits,
+                None if lacks_limits => self.takes_limits_back(program, health),
+                None => Due::Nothing,
             },
             _ if !lacks_code && !lacks_limits => Due::Nothing,
             RolloutKind::Canary { .. } if health == Health::Failed => Due::Nothing,
@@ -212,11 +227,17 @@ impl<'a> Aim<'a> {
     }
 
     fn takes_code_back(self, program: &Program, rewinds: bool) -> Option<Due> {
+        let Some(standing) = self.standing_of(&program.spec) else {
+            return Some(Due::Impossible(
+                "revisions both before and after this one have its code, and an earlier release has not noted \
+                 which it runs; `driftwood upgrade` or `rewind --before upgrade` can take it back by name",
+            ));
+        };
         let left = self.left_by(&program.spec);
         if !rewinds {
             return left.map(|_| Due::Upgrade);
         }
-        Some(match self.way_back(program) {
+        Some(match self.way_back(program, standing) {
             WayBack::Here => return None,
             WayBack::HandOver(_) => Due::RewindUpgrade,
             WayBack::Lost => Due::Impossible("what it was before its upgrade is not kept"),
@@ -229,13 +250,19 @@ impl<'a> Aim<'a> {
         })
     }
 
-    /// A program that is older than the target keeps its limits, unless a withdrawn revision has given it those.
-    fn takes_limits_back(self, spec: &Spec) -> bool {
-        let has_its_limits = |it: &Revision| it.app.limits() == spec.limits();
-        let is_as_deployed = |it: &Revision| it.app.specifies(spec);
-        self.target.app.has_code_of(spec)
-            || !self.revisions.iter().any(is_as_deployed)
-                && self.revisions.iter().any(|it| self.withdraws(it) && has_its_limits(it))
+    /// A program that is older than the target keeps its limits, unless a withdrawn revision has given it those. One
+    /// that has failed comes back only if that was under such limits.
+    fn takes_limits_back(self, Program { spec, record, .. }: &Program, health: Health) -> Due {
+        let (withdrawn, others): (Vec<&Revision>, _) =
+            self.revisions.iter().partition(|it| self.withdraws(it.number));
+        let are_withdrawn = !others.iter().any(|it| it.app.specifies(spec))
+            && withdrawn.iter().any(|it| it.app.limits() == spec.limits());
+        match health {
+            _ if !are_withdrawn && !self.target.app.has_code_of(spec) => Due::Nothing,
+            Health::Failed if are_withdrawn && record.has_failed_under_limits => Due::RewindFailure,
+            Health::Failed => Due::LimitsOfFailed,
+            _ => Due::Limits,
+        }
     }
 }
 

@@ -21,11 +21,12 @@ mod way_back;
 
 use std::collections::BTreeSet;
 
+use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::{ProgramId, Spec};
 use rand::Rng;
 
 use self::comparison::Comparison;
-use self::due::{Aim, Due, next_step};
+use self::due::{Aim, Due, missed_limits, next_step};
 pub use self::rolls::Rolls;
 use self::way_back::WayBack;
 use super::Cluster;
@@ -152,29 +153,32 @@ impl Cluster {
         }
     }
 
+    /// What a fork or an operator's rewind makes of a program that was `then`.
+    pub(super) fn with_missed_limits(&self, program: &Program, then: &Spec) -> Spec {
+        let revisions = self.apps.revisions(&then.app).ok();
+        then.with_limits(
+            revisions.and_then(|it| missed_limits(it, program)).unwrap_or(then.limits()),
+        )
+    }
+
     /// The `uid` of the code to whose hand-over a rollback rewinds the program.
     pub(super) fn rollbacks_hand_over(&self, program: &Program) -> Option<String> {
-        let WayBack::HandOver(uid) = self.rollback_of(program)?.0.way_back(program) else {
-            return None;
-        };
+        let (aim, _) = self.rollback_of(program)?;
+        let way_back = aim.way_back(program, aim.standing_of(&program.spec)?);
+        let WayBack::HandOver(uid) = way_back else { return None };
         Some(uid.clone())
     }
 
     /// What a rollback makes of a program that it rewinds to a moment at which that was `then`.
     pub(super) fn rolled_back(&self, program: &Program, then: &Spec) -> Option<Comeback> {
         let (aim, due) = self.rollback_of(program)?;
-        let is_later = aim.left_by(then).is_some();
-        let hands_back = is_later && aim.takes_state_of(program);
-        let mut overrides = aim.overrides(due == Due::RewindUpgrade);
-        // Once its hand-over has gone, nothing else says that a later revision only repeats this code.
-        if is_later && !hands_back {
-            overrides.code = aim.rollout.serial;
-        }
-        Some(Comeback {
-            spec: aim.spec_after_rewind(program, then, hands_back),
-            overrides,
-            hands_back,
-        })
+        // A spec of level 4 lacks that, and its hand-over will not stay.
+        let source = program.old_code_of(&then.uid).flatten().map(OldCode::source);
+        let then = &Spec { code_revision: then.code_revision.or(source), ..then.clone() };
+        let hands_back = aim.left_by(then).is_some() && aim.takes_state_of(program);
+        let overrides = aim.overrides(due == Due::RewindUpgrade);
+        let spec = aim.spec_after_rewind(program, then, hands_back);
+        Some(Comeback { spec, overrides, hands_back })
     }
 
     fn rollback_of(&self, program: &Program) -> Option<(Aim<'_>, Due)> {
@@ -225,13 +229,14 @@ impl Cluster {
         let kind = RolloutKind::Rollback { from, rewinds: rewind };
         let rollout = Rollout { revision: target.number, kind, ..to_all };
         let aim = Aim::new(revisions, &rollout, &target);
-        let left = Vec::from_iter(self.fleet.cohorts(app).filter_map(|it| aim.left_by(&it.spec)));
+        let specs = self.fleet.cohorts(app).filter(|it| !it.has_only_exited()).map(|it| &*it.spec);
+        let left = Vec::from_iter(specs.filter_map(|it| Some((it, aim.left_by(it)?))));
         // A rewind takes each program to the code that it has left itself.
         if to.is_none() && !rewind && !was_chosen {
-            let origins = left.iter().flat_map(|it| revisions.origins_besides(&target, it));
+            let origins = left.iter().flat_map(|it| revisions.origins_besides(&target, it.0));
             check_one_way_back(app, &target, &origins.collect())?;
         }
-        let with_handlers = left.iter().find(|it| it.app.manifest.upgrade.is_none());
+        let with_handlers = left.iter().map(|it| it.1).find(|it| it.app.manifest.upgrade.is_none());
         if let Some(left) = with_handlers.filter(|_| !rewind && !keep_state) {
             let (new, old) = (left.number, target.number);
             return Err(Conflict

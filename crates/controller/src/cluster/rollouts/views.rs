@@ -18,7 +18,7 @@ impl Cluster {
     /// Newest first.
     pub(in crate::cluster) fn revision_counts(&self, app: &str) -> Vec<RevisionCount> {
         let mut counts = BTreeMap::new();
-        for cohort in self.fleet.cohorts(app) {
+        for cohort in self.fleet.cohorts(app).filter(|it| !it.has_only_exited()) {
             let revisions = self.apps.revisions(app).ok();
             let revision = revisions.and_then(|it| Some(it.with_code_of(&cohort.spec)?.number));
             let count =

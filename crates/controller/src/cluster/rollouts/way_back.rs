@@ -8,6 +8,7 @@
 //! It follows the program's own line of predecessors, so it never lands on a branch that a rewind has left. A program
 //! that is there has nothing more to undo, so a repeat goes no further.
 
+use driftwood_protocol::Spec;
 use driftwood_protocol::refuge::OldCode;
 
 use super::due::Aim;
@@ -27,28 +28,37 @@ pub enum WayBack<'p> {
 
 /// What one code of a program's past is to the rollback.
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
+pub enum Standing {
     Withdrawn,
     Target,
-    /// Code of which no revision is kept is older than any that is.
+    /// Or deployed since the rollback.
     Older,
 }
 
 impl Aim<'_> {
-    pub fn way_back(self, program: &Program) -> WayBack<'_> {
-        let spec = &program.spec;
-        let mut standing = match self.left_by(spec) {
-            Some(_) => self.standing_of_later(program, spec.predecessor.as_ref()),
-            None if self.target.app.has_code_of(spec) => Standing::Target,
-            None => Standing::Older,
-        };
+    /// Nothing, if that cannot be known.
+    pub fn standing_of(self, spec: &Spec) -> Option<Standing> {
+        if self.target.app.has_code_of(spec) {
+            return Some(Standing::Target);
+        }
+        let sources = self.revisions.sources_of(spec).filter(|it| self.rollout.knows(*it));
+        let mut standings = sources.map(|it| match self.withdraws(it) {
+            true => Standing::Withdrawn,
+            false => Standing::Older,
+        });
+        let first = standings.next().unwrap_or(Standing::Older);
+        standings.all(|it| it == first).then_some(first)
+    }
+
+    /// The `standing` is that of its present code.
+    pub fn way_back(self, program: &Program, mut standing: Standing) -> WayBack<'_> {
         let (mut moment, mut best) = (WayBack::Here, None);
-        let mut predecessor = spec.predecessor.as_ref();
+        let mut predecessor = program.spec.predecessor.as_ref();
         while let Some(uid) = predecessor {
             let Some(code) = program.old_code_of(uid) else {
                 return if standing == Standing::Withdrawn { WayBack::Lost } else { moment };
             };
-            let earlier = code.map_or(Standing::Older, |it| self.standing_of(program, it));
+            let earlier = code.map_or(Standing::Older, |it| self.standing_of_old(program, it));
             if standing != Standing::Withdrawn {
                 let has_spoilt_state = standing == Standing::Target
                     && earlier == Standing::Withdrawn
@@ -64,27 +74,15 @@ impl Aim<'_> {
         if standing == Standing::Withdrawn { best.unwrap_or(WayBack::Never) } else { moment }
     }
 
-    fn standing_of(self, program: &Program, code: &OldCode) -> Standing {
+    fn standing_of_old(self, program: &Program, code: &OldCode) -> Standing {
         match self.revisions.of_old_code(code, &program.spec) {
             Some(it)
                 if it.app.code_for(&program.spec) == self.target.app.code_for(&program.spec) =>
             {
                 Standing::Target
             }
-            _ if code.revision <= self.target.number => Standing::Older,
-            _ => self.standing_of_later(program, code.predecessor.as_ref()),
-        }
-    }
-
-    /// For the code that followed this `predecessor`, and that a revision after the target has. That revision may only
-    /// repeat code which the program has had since an earlier one.
-    fn standing_of_later(self, program: &Program, predecessor: Option<&String>) -> Standing {
-        let came_as = predecessor.and_then(|it| program.old_code_of(it)??.next_revision);
-        let all = program.record.archive.hand_overs().filter_map(|it| it.1);
-        let left_as = all.filter(|it| it.predecessor.as_ref() == predecessor).map(|it| it.revision);
-        match left_as.chain(came_as).any(|it| it <= self.target.number) {
-            true => Standing::Older,
-            false => Standing::Withdrawn,
+            _ if code.source() <= self.target.number => Standing::Older,
+            _ => Standing::Withdrawn,
         }
     }
 

@@ -225,3 +225,21 @@ fn no_key_is_retired_under_a_module_that_is_stored_and_not_yet_named() {
     deploying.command(deployment("new")).unwrap();
     assert_eq!(retire(&mut deploying, Census::default()), [2]);
 }
+
+#[test]
+fn a_console_needs_its_key_only_while_its_program_has_not_run_again() {
+    let mut world = World::with_programs(1, 1, 3);
+    let names = ["p0", "p1", "p2"];
+    names.iter().for_each(|it| world.fail(it));
+    let consoles = names.map(|name| {
+        let spec = &world.cluster.named_program(name).unwrap().spec;
+        spec.id.console_key(&spec.uid)
+    });
+    world.command(Command::Retry("p1".into(), Default::default())).unwrap();
+    world.command(Command::Rewind("p2".into(), Default::default())).unwrap();
+    world.fail("p2");
+    world.command(Command::RotateKey).unwrap();
+    world.ask(Command::CountKeys);
+    assert_eq!(consoles.map(|it| world.expected.is_obsolete(&it)), [false, true, true]);
+    assert!(!world.expected.is_obsolete("programs/2/layer-00000001-0000000001"));
+}

@@ -8,9 +8,9 @@ use driftwood_protocol::{KeyId, Layer};
 use super::archiving::{checkpoint, world};
 use super::ways_back::copy_all;
 use super::world::*;
-use crate::cluster::{Command, Finding, Job, Layers, keep};
+use crate::cluster::{Command, Finding, Job, Layers, Steer, keep};
 use crate::records::{Key, ProgramRecord};
-use crate::view::{ProgramState, Release, Rewind};
+use crate::view::{Fork, ProgramState, Release, Rewind, Upgrade, UpgradeApp};
 
 const LEFT: &str = "p-left-2";
 
@@ -95,6 +95,39 @@ fn once_it_is_released_it_outlives_its_program_of_which_only_its_own_past_stays(
     assert_eq!(names(&world), [LEFT]);
     let all_but = Layers::AllBut { layers: [layer].into(), segments: [].into() };
     assert!(world.jobs.iter().any(|it| matches!(it, Job::Collect(_, it) if *it == all_but)));
+}
+
+#[test]
+fn an_upgrade_by_name_makes_it_an_ordinary_fork_even_with_no_new_code() {
+    for (has_failed, keep_code) in [(false, false), (false, true), (true, true)] {
+        let (mut world, _) = rewound(has_failed);
+        let upgrade = Upgrade { keep_code, ..Upgrade::default() };
+        world.command(Command::Upgrade(LEFT.into(), upgrade)).unwrap();
+        world.elect();
+        remove(&mut world);
+        world.pass(secs(5));
+        assert_eq!(names(&world), [LEFT]);
+    }
+}
+
+#[test]
+fn what_is_made_of_it_has_the_limits_that_rollouts_have_given_to_all_others() {
+    let (mut world, _) = rewound(true);
+    let app = world.cluster.named_program("p").unwrap().spec.app.clone();
+    let mut lower = world.cluster.sound_app(&app).unwrap();
+    lower.manifest.memory_bytes = 5 << 20;
+    world.command(Command::Deploy(lower)).unwrap();
+    let keep_code = UpgradeApp { keep_code: true, ..UpgradeApp::default() };
+    world.command(Command::Steer(app, Steer::Upgrade(keep_code), None)).unwrap();
+    world.pass(secs(5));
+
+    let before = Some(Before::Turn(TurnNumber(1)));
+    let fork = Fork { name: "copy".into(), before, ..Fork::default() };
+    world.command(Command::Fork(LEFT.into(), fork)).unwrap();
+    world.take_assignments();
+    world.command(Command::Rewind(LEFT.into(), Rewind { before, ..Rewind::default() })).unwrap();
+    assert!(world.take_assignments().iter().all(|it| it.spec.memory_bytes == 5 << 20));
+    assert_eq!(["p", "copy", LEFT].map(|it| world.memory_mib(it)), [5; 3]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What a rollback does to one program: which moment it goes back to, and what may run meanwhile.
 
+use std::sync::Arc;
+
 use driftwood_protocol::control::{Assignment, Order};
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Layer, ModuleHash};
@@ -9,7 +11,7 @@ use super::rollouts::busy;
 use super::world::*;
 use crate::cluster::{Command, Steer};
 use crate::records::App;
-use crate::view::{Hitch, ProgramState, Rewind, Rollback};
+use crate::view::{Hitch, ProgramState, Rewind, Rollback, Upgrade, UpgradeApp};
 
 pub fn app(module: &str, more: &str) -> App {
     let manifest =
@@ -138,6 +140,18 @@ fn old_code_never_runs_under_the_limits_of_the_release_that_is_withdrawn() {
 }
 
 #[test]
+fn older_code_gets_back_the_limits_that_it_had_at_its_upgrade_and_not_its_revisions() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.deploy_with("two", "memory = '200MiB'");
+    world.steer(Steer::Upgrade(UpgradeApp { keep_code: true, ..UpgradeApp::default() })).unwrap();
+    world.settled();
+    world.deploy_with("three", "memory = '300MiB'");
+    world.release("bad", "memory = '5MiB'");
+    roll_back(&mut world, Rollback { to: Some(3), ..REWIND }).unwrap();
+    assert_eq!((world.settled().rewound, world.memory_mib("p0")), (1, 200));
+}
+
+#[test]
 fn a_rollback_brings_back_a_program_that_only_a_revisions_limits_have_killed() {
     for how in [Rollback::default(), KEEP_STATE, REWIND] {
         let mut world = World::with_programs(1, 1, 1);
@@ -147,6 +161,24 @@ fn a_rollback_brings_back_a_program_that_only_a_revisions_limits_have_killed() {
         roll_back(&mut world, how).unwrap();
         assert_eq!(world.settled().up_to_date, 1);
         assert_eq!((world.state("p0"), world.memory_mib("p0")), (ProgramState::Running, before));
+    }
+}
+
+#[test]
+fn a_rollback_leaves_failed_a_program_that_the_release_has_not_killed() {
+    for (how, is_rolled_out) in [(KEEP_STATE, true), (REWIND, true), (KEEP_STATE, false)] {
+        let mut world = World::with_programs(1, 1, 1);
+        world.fail("p0");
+        world.deploy_with("one", "memory = '64MiB'");
+        world.deploy_with("bad", "memory = '5MiB'");
+        if is_rolled_out {
+            world.upgrade_app();
+            world.settled();
+        }
+        roll_back(&mut world, Rollback { to: Some(2), ..how }).unwrap();
+        assert_eq!(world.settled().rewound, 0);
+        assert_eq!((world.state("p0"), world.memory_mib("p0")), (ProgramState::Failed, 64));
+        assert_eq!(world.stragglers(Hitch::HadFailed), ["p0"]);
     }
 }
 
@@ -235,4 +267,42 @@ fn a_rollback_goes_at_full_pace_on_executors_that_the_bad_code_has_filled() {
     world.ask(Command::Steer("chat".into(), Steer::Rollback(KEEP_STATE), None));
     world.pass(ms(500));
     assert_eq!(world.cluster.rollout("chat").unwrap().under_way, 8);
+}
+
+#[test]
+fn a_program_is_rolled_back_by_the_revision_that_gave_it_its_code_whatever_its_limits() {
+    for (has_come_back, expected) in [(false, "same"), (true, "between")] {
+        let mut world = World::with_programs(2, 2, 1);
+        world.release("same", "memory = '64MiB'");
+        world.deploy_with("between", "");
+        if has_come_back {
+            world.upgrade_app();
+            world.settled();
+        }
+        world.release("same", "memory = '256MiB'");
+        if has_come_back {
+            // These are the limits of the first revision with its code.
+            world.deploy_with("last", "memory = '64MiB'");
+            let keep_code = Upgrade { keep_code: true, ..Upgrade::default() };
+            world.command(Command::Upgrade("p0".into(), keep_code)).unwrap();
+        }
+        roll_back(&mut world, Rollback { to: Some(3), ..KEEP_STATE }).unwrap();
+        world.settled();
+        assert_eq!(world.inspect("p0").module.0, expected);
+        assert_ne!(world.memory_mib("p0"), 256, "only a withdrawn revision has that");
+    }
+}
+
+#[test]
+fn a_program_of_level_4_is_named_and_left_alone_if_revisions_on_both_sides_have_its_code() {
+    for how in [KEEP_STATE, REWIND] {
+        let mut world = World::with_programs(1, 1, 1);
+        let id = world.incarnation("p0").program;
+        world.cluster.fleet.change(id, |it| Arc::make_mut(&mut it.spec).code_revision = None);
+        world.deploy("between");
+        world.deploy("one");
+        roll_back(&mut world, Rollback { to: Some(2), ..how }).unwrap();
+        world.settled();
+        assert_eq!([world.running("one"), world.stragglers(Hitch::Failed)], [["p0"]; 2]);
+    }
 }

@@ -1,6 +1,6 @@
 //! Rollbacks, and the way back from an upgrade that is kept for them.
 
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::rewind::{Found, Turns};
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Layer, ModuleHash};
@@ -40,7 +40,7 @@ fn find(world: &mut World, found: Found) {
 }
 
 /// Recovery no longer has the old code's past after this.
-fn outlive_refuge(world: &mut World, name: &str) {
+pub fn outlive_refuge(world: &mut World, name: &str) {
     for serial in 1..=2 {
         world.checkpoint(name, &[serial]);
         world.pass(secs(6));
@@ -141,6 +141,23 @@ fn a_rollback_passes_over_a_revision_that_no_program_has_run() {
 }
 
 #[test]
+fn a_rollback_stops_at_a_revision_whose_programs_have_all_finished() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.fail("p0");
+    world.deploy("two");
+    world.start("job").unwrap();
+    world.end("job", Outcome::Exited(0));
+    world.elect();
+    world.deploy("three");
+    world.start("next").unwrap();
+    roll_back(&mut world, KEEP_STATE).unwrap();
+    assert_eq!(
+        (world.settled().revision, world.running("two").last().unwrap().as_str()),
+        (2, "next")
+    );
+}
+
+#[test]
 fn a_rollback_passes_over_a_revision_that_differs_only_in_its_plan() {
     let mut world = World::with_programs(1, 1, 1);
     world.deploy("two");
@@ -212,7 +229,7 @@ fn a_rollback_sees_where_programs_were_before_a_canary_and_an_upgrade_by_name() 
 }
 
 #[test]
-fn a_rollback_sees_where_programs_were_before_code_that_has_been_deployed_again() {
+fn a_rollback_gives_no_new_code_to_a_program_whose_own_has_been_deployed_again() {
     let mut world = World::with_programs(1, 1, 1);
     world.deploy("two");
     world.upgrade_app();
@@ -220,7 +237,11 @@ fn a_rollback_sees_where_programs_were_before_code_that_has_been_deployed_again(
     world.deploy("three");
     world.start("later").unwrap();
     world.deploy("two");
-    assert!(roll_back(&mut world, KEEP_STATE).unwrap_err().error.contains("from revision 1,"));
+    world.upgrade_app();
+    world.settled();
+    roll_back(&mut world, KEEP_STATE).unwrap();
+    assert_eq!(world.settled().revision, 3);
+    assert_eq!([world.running("two"), world.running("three")], [["p0"], ["later"]]);
 }
 
 #[test]

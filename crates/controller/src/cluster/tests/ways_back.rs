@@ -1,17 +1,19 @@
 //! The way back from each upgrade is kept for its day, and each kept point is whole in itself.
 
 use driftwood_protocol::audit::Object;
-use driftwood_protocol::control::Report;
+use driftwood_protocol::control::{Outcome, Report};
+use driftwood_protocol::inquiry::Fate;
 use driftwood_protocol::rewind::Before;
 use driftwood_protocol::trace::Unread;
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Checkpoint, Layer, Position, Tag};
 
 use super::archiving::{answer, checkpoint, deploy, world};
+use super::rollbacks::{KEEP_STATE, REWIND, after_bad_release, outlive_refuge, roll_back};
 use super::world::*;
 use crate::cluster::{Command, Steer, keep};
 use crate::records::Archive;
-use crate::view::{Rewind, Rollback, Upgrade};
+use crate::view::{ProgramState, Rewind, Rollback, Upgrade};
 
 fn upgrade(world: &mut World, module: &str) {
     deploy(world, module, "1m");
@@ -149,4 +151,47 @@ fn executors_keep_a_way_back_until_it_has_been_read_in_the_store_and_mend_it_the
 fn a_way_back_of_which_nobody_has_a_good_copy_is_reported_as_lost() {
     let (world, layer) = upgraded_beside_damage("1s", false);
     assert!(!is_held(&world, layer) && world.has_problem("lost a part of the history"));
+}
+
+#[test]
+fn a_program_that_has_exited_comes_back_held_by_a_rewinding_rollback_and_only_within_the_day() {
+    for (is_established, is_late) in [(false, false), (true, false), (true, true)] {
+        let (mut world, _) = after_bad_release(1);
+        if is_established {
+            outlive_refuge(&mut world, "p0");
+        }
+        let id = world.incarnation("p0").program;
+        world.end("p0", Outcome::Exited(0));
+        copy_all(&mut world);
+        assert!(matches!(world.node("a0").fates[..], [(_, Fate::Failed { .. })]));
+        world.elect();
+        roll_back(&mut world, KEEP_STATE).unwrap();
+        assert_eq!((world.settled().rewound, world.state("p0")), (0, ProgramState::Exited));
+        if is_late {
+            let over = world.cluster.clock_ms() + 24 * 3_600_000;
+            world.cluster.change_archive(id, |it, _| it.trim(None, &Default::default(), over));
+            assert!(!world.cluster.named_program("p0").unwrap().record.archive.has_points());
+        }
+        roll_back(&mut world, REWIND).unwrap();
+        assert_eq!(world.settled().rewound, u64::from(!is_late));
+        let back = world.inspect("p0");
+        assert_eq!(back.program.state == ProgramState::Running && back.program.held, !is_late);
+        assert_eq!((back.program.id, back.module.0 == "one"), (id, !is_late));
+    }
+}
+
+#[test]
+fn a_way_back_is_read_in_the_store_only_when_executors_are_about_to_give_it_up() {
+    let mut world = world("1s");
+    let old = checkpoint(&mut world, 1);
+    upgrade(&mut world, "new");
+    copy_all(&mut world);
+    let object = Object::Layer(world.incarnation("p").program, old);
+    (world.damaged, world.is_damage_silent) = ([object.clone()].into(), true);
+    for node in world.nodes.values_mut() {
+        node.ignores_audits = true;
+        node.copies.insert(object.clone());
+    }
+    (2..=3).for_each(|serial| _ = checkpoint(&mut world, serial));
+    assert!(world.inspect("p").history.refuge.is_none() && is_held(&world, old));
 }

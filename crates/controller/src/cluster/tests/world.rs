@@ -41,6 +41,8 @@ pub struct World {
     pub vault: Vault,
     /// What the next census finds. Without one it fails.
     pub census: Option<Census>,
+    /// What the last one was to find.
+    pub expected: crate::cluster::Expected,
     pub is_metadata_down: bool,
     pub is_journal_down: bool,
     pub is_store_down: bool,
@@ -119,6 +121,7 @@ impl World {
             metadata: BTreeMap::new(),
             vault,
             census: None,
+            expected: Default::default(),
             is_metadata_down: false,
             is_journal_down: false,
             is_store_down: false,
@@ -453,7 +456,8 @@ impl World {
                 self.inputs.push_back(Input::Missing((!self.is_store_down).then_some(objects)));
             }
             Output::UseKeys(..) => {}
-            Output::TakeCensus(_) => {
+            Output::TakeCensus(expected) => {
+                self.expected = expected;
                 self.inputs.push_back(Input::Census(self.census.take().ok_or("no answer".into())));
             }
             Output::Stop(_) => self.has_stopped = true,

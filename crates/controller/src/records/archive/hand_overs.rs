@@ -54,6 +54,18 @@ impl Archive {
         self.points.change_last(|it| it.hand_over = has_room.then_some(hand_over));
     }
 
+    /// The program has exited, and this is its `last` lineage. A rewind must know all that it has done, so that stays
+    /// for as long as there is a way back.
+    pub fn keep_end(&mut self, last: Point, now_ms: u64) {
+        let until_ms =
+            self.ways_back().filter_map(|it| it.hand_over.as_ref()).map(|it| it.until_ms);
+        if let Some(until_ms) = until_ms.max() {
+            self.keep_hand_over(last, None, now_ms);
+            self.points
+                .change_last(|it| it.hand_over.iter_mut().for_each(|it| it.until_ms = until_ms));
+        }
+    }
+
     /// The checkpoints of the ways back that executors still have to keep, each with whose layers it is made of.
     pub fn unread_ways_back(
         &self,

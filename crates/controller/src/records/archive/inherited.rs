@@ -4,7 +4,7 @@
 
 use driftwood_protocol::KeyId;
 use driftwood_protocol::audit::Object;
-use driftwood_protocol::fork::{Parent, Stretch};
+use driftwood_protocol::fork::{Parent, Rescue, Stretch};
 use driftwood_protocol::past::{Copied, Copying};
 
 /// The next segment to write: for its first spans, or in place of one that is under a key before the `current`.
@@ -50,7 +50,7 @@ pub fn handle_old_key(parent: &mut Parent, segment: &Object) {
 
 /// Drops what no replay up to its end needs.
 pub fn shorten(parent: &mut Parent) {
-    parent.rescues_mut().for_each(|it| it.effects.clear());
+    parent.rescues_mut().for_each(Rescue::forget_lists);
     let reaches = Vec::from_iter(parent.stretches().map(|it| (it.stored_until, it.end)));
     for ((_, segments, spans), (stored_until, end)) in parent.stretches_mut().zip(reaches) {
         if let Some(end) = end.filter(|it| *it <= stored_until) {

@@ -43,6 +43,11 @@ impl Archive {
         !self.lost.is_empty() && self.lost.contains_key(&object.key())
     }
 
+    /// The keys of the objects that it has lost.
+    pub fn losses(&self) -> impl Iterator<Item = &String> {
+        self.lost.keys()
+    }
+
     /// Until when its last loss is a problem.
     pub fn problem_until_ms(&self) -> Option<u64> {
         self.lost.values().max().map(|it| it.saturating_add(PROBLEM_FOR_MS))

@@ -95,6 +95,7 @@ impl Rewind {
             let left = turns.map_or("its end".to_owned(), |it| it.to_string());
             text += &format!("It has left {left} behind, which the paused fork {fork} keeps until you remove either.\n");
             text += &calls("These calls may have been carried out:", effects, *unlisted_effects);
+            text += &files(&rewound.files, rewound.unlisted_files);
             if let count @ 1.. = rewound.alarms_in_doubt {
                 text += &format!("Alarms that count as fired, since nothing that is kept says whether they have: {count}\n");
             }
@@ -106,6 +107,15 @@ impl Rewind {
             }
             text
         })
+    }
+}
+
+fn files(paths: &[String], unlisted: u64) -> String {
+    let named = paths.iter().map(|it| format!("  {}\n", it.escape_debug()));
+    let more = (unlisted > 0).then(|| format!("  {unlisted} that are not listed\n"));
+    match String::from_iter(named.chain(more)) {
+        lines if lines.is_empty() => lines,
+        lines => format!("It has lost these files, which `cp` wrote since then:\n{lines}"),
     }
 }
 

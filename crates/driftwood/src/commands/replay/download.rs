@@ -67,6 +67,9 @@ async fn fetch(
         let (parents, past) = (parent.spec(spec), parent.lineage());
         let (mut program, chunks) = Box::pin(fetch(client, code, &parents, &past)).await?;
         let (end, cut) = parent.last_rescue().map_or((u64::MAX, None), |it| (it.chunks, it.cut));
+        let reached = past.checkpoint.chunks + chunks.len() as u64;
+        let checked = parent.last_rescue().map_or(Ok(()), |it| it.check_reached(reached));
+        checked.map_err(anyhow::Error::msg)?;
         cut.into_iter().for_each(|cut| program.cut_replay(cut));
         for (_, (place, chunk)) in (past.checkpoint.chunks..end).zip(chunks) {
             program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use driftwood_image::{Corrupt, Image, Mode};
 use driftwood_protocol::FileLimits;
+use driftwood_protocol::copy::Change;
 
 pub(crate) use self::bundle::Bundle;
 pub use self::bundle::Files;
@@ -241,19 +242,18 @@ impl FileSystem {
         if let Storage::Paged(paged) = &self.storage { Some(paged) } else { None }
     }
 
-    /// Returns whether it has put anything in place.
-    pub(super) fn copy_in(
+    /// Returns those that have put something in place.
+    pub(super) fn copy_in<'a>(
         &mut self,
         id: u64,
-        changes: &[u8],
+        changes: &'a [(String, Change)],
         gathering: Gathering,
         now: u64,
-    ) -> Result<bool, Malformed> {
+    ) -> Result<Vec<&'a (String, Change)>, Malformed> {
         let Storage::Paged(paged) = &mut self.storage else {
             return Err(Malformed("nothing is copied into level 1's /tmp"));
         };
-        let changes = format::decode_whole::<Vec<(String, stored::Change)>>(changes)?;
-        Ok(paged.copy_in(id, &Vec::load(changes)?, gathering, now))
+        Ok(paged.copy_in(id, changes, gathering, now))
     }
 
     pub(super) fn drop_partial_file(&mut self, version: u64) {
@@ -282,6 +282,11 @@ impl FileSystem {
             Storage::Paged(paged) => Some(paged.pages_mut()),
         }
     }
+}
+
+/// Those of a record of `cp`.
+pub(crate) fn decode_changes(bytes: &[u8]) -> Result<Vec<(String, Change)>, Malformed> {
+    Vec::load(format::decode_whole::<Vec<(String, stored::Change)>>(bytes)?)
 }
 
 impl From<Error> for NameError {

@@ -119,6 +119,7 @@ impl Sequence {
                 self.set_busy(name, false, false);
                 self.story.push(format!("{name} fails"));
                 self.world.fail(name);
+                self.guest(name).failed_with = Some(self.guest(name).seen.memory);
                 (self.guest(name).seen.has_failed, self.deaths) = (true, self.deaths + 1);
             }
             _ => self.set_busy(name, !is_busy, true),
@@ -233,6 +234,10 @@ impl Sequence {
         let is_untried = app.has_canary && !guest.is_in_share && self.rolled_out != Some(due.code);
         let has_it = (&*guest.seen.code, guest.seen.memory) == (due.code, due.memory);
         assert!(has_it || is_untried, "{guest:?} after {:#?}", self.story);
+        let source = self.world.cluster.named_program(&name).unwrap().spec.code_revision.unwrap();
+        guest.source = usize::try_from(source).unwrap() - 1;
+        let Release { code, memory, .. } = app.releases[guest.source];
+        assert_eq!((code, memory), (&*guest.seen.code, guest.seen.memory));
         self.model.guests.insert(name, guest);
     }
 

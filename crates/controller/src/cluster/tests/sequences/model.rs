@@ -33,21 +33,25 @@ pub struct Seen {
 #[derive(Debug, Default)]
 pub struct Guest {
     pub seen: Seen,
+    /// The memory with which it last failed, until it is given other limits.
+    pub failed_with: Option<u64>,
     pub is_busy: bool,
     pub is_in_share: bool,
     /// The moments of its upgrades, oldest first.
     pub line: Vec<Moment>,
-    /// The earliest revision as which it is known to have had its code.
-    earliest: Option<usize>,
+    /// The revision that gave it its code.
+    pub source: usize,
     /// Newest first.
     wishes: Vec<Wish>,
 }
 
 #[derive(Debug)]
 pub struct Moment {
+    /// The last with that code, when the program left it.
     revision: usize,
     /// As in a [`Guest`].
-    earliest: usize,
+    source: usize,
+    memory: u64,
     notes: Vec<u32>,
     was_paused: bool,
 }
@@ -90,18 +94,12 @@ pub struct Model {
 }
 
 impl App {
-    /// The newest revision that is most like this code and memory, of `all`.
-    fn closest(&self, all: impl Iterator<Item = usize>, code: &str, memory: u64) -> Option<usize> {
-        let alike = all.filter(|it| self.releases[*it].code == code);
-        alike.min_by_key(|it| self.releases[*it].memory != memory)
-    }
-
     fn line(&self, known: usize) -> impl Iterator<Item = usize> {
         std::iter::successors(Some(known - 1), |it| self.deployed_over[*it])
     }
 
-    fn is_withdrawn(&self, code: &str, memory: u64, to: usize, known: usize) -> bool {
-        code != self.releases[to].code && self.closest((0..known).rev(), code, memory) > Some(to)
+    fn is_withdrawn(&self, source: usize, to: usize, known: usize) -> bool {
+        self.releases[source].code != self.releases[to].code && (to + 1..known).contains(&source)
     }
 }
 
@@ -168,7 +166,7 @@ impl Model {
             if code != guest.seen.code && (guest.is_busy || guest.seen.has_failed) {
                 return false;
             }
-            guest.hand_over(app, code, memory);
+            guest.hand_over(app, app.current, memory);
             guest.wishes.clear();
         }
         guest.seen.memory = memory;
@@ -202,7 +200,11 @@ impl Model {
     /// Carries out all that can be.
     pub fn settle(&mut self) {
         for guest in self.guests.values_mut() {
-            while guest.take_step(&self.app) {}
+            while {
+                guest.failed_with.take_if(|it| *it != guest.seen.memory);
+                guest.take_step(&self.app)
+            } {}
+            guest.failed_with.take_if(|it| *it != guest.seen.memory);
         }
     }
 
@@ -250,11 +252,12 @@ impl Guest {
         let memory = wish.memory().unwrap_or(self.seen.memory);
         if let Kind::Back { rewinds, known } = wish.kind {
             let to = wish.revision;
-            let is_left = app.is_withdrawn(&self.seen.code, self.seen.memory, to, known);
+            let is_left = app.is_withdrawn(self.source, to, known);
             if let Some(index) = self.way_back(app, to, known).filter(|_| rewinds) {
                 if index < self.line.len() {
+                    let then = self.line[index].memory;
                     self.return_to(app, index);
-                    self.seen.memory = self.memory_after_rewind(app, wish);
+                    self.seen.memory = self.memory_after_rewind(app, wish, then);
                     return Step::Done;
                 }
             } else if is_left {
@@ -262,21 +265,21 @@ impl Guest {
                     return Step::Waits;
                 }
                 let had_failed = std::mem::take(&mut self.seen.has_failed);
-                self.hand_over(app, code, memory);
+                self.hand_over(app, wish.revision, memory);
                 self.line.last_mut().unwrap().was_paused |= had_failed;
                 return Step::Done;
             }
             let is_its = |it: &Release| it.memory == self.seen.memory;
-            let is_as_deployed =
-                app.releases.iter().any(|it| it.code == self.seen.code && is_its(it));
+            let mut standing = app.releases[..=to].iter().chain(&app.releases[known..]);
+            let is_as_deployed = standing.any(|it| it.code == self.seen.code && is_its(it));
             let has_withdrawn_limits =
                 !is_as_deployed && app.releases[to + 1..known].iter().any(is_its);
             if self.seen.memory == memory || self.seen.code != code && !has_withdrawn_limits {
                 return Step::NotNeeded;
             }
-            let had_failed = std::mem::take(&mut self.seen.has_failed);
-            self.seen.memory =
-                if had_failed { self.memory_after_rewind(app, wish) } else { memory };
+            let was_killed = has_withdrawn_limits && self.failed_with == Some(self.seen.memory);
+            (self.seen.has_failed, self.seen.memory) =
+                (self.seen.has_failed && !was_killed, memory);
             return Step::Done;
         }
         if (&*self.seen.code, self.seen.memory) == (code, memory) {
@@ -289,16 +292,16 @@ impl Guest {
         if self.is_busy && self.seen.code != code {
             return Step::Waits;
         }
-        self.hand_over(app, code, memory);
+        self.hand_over(app, wish.revision, memory);
         Step::Done
     }
 
-    /// Code that is older than the target has its own revision's.
-    fn memory_after_rewind(&self, app: &App, wish: Wish) -> u64 {
+    /// Code that is older than the target has what it had `then`, unless only later revisions have that.
+    fn memory_after_rewind(&self, app: &App, wish: Wish, then: u64) -> u64 {
         let is_older = self.seen.code != app.releases[wish.revision].code;
-        let own = app.closest((0..=wish.revision).rev(), &self.seen.code, 0);
-        let own = own.filter(|_| is_older && wish.later_limits.is_none());
-        own.map(|it| app.releases[it].memory).or(wish.memory()).unwrap_or(self.seen.memory)
+        let stands = app.releases[..=wish.revision].iter().any(|it| it.memory == then);
+        let own = (is_older && stands && wish.later_limits.is_none()).then_some(then);
+        own.or(wish.memory()).unwrap_or(self.seen.memory)
     }
 
     /// The last moment, in `line` or else the present, whose state no withdrawn code has had.
@@ -307,11 +310,8 @@ impl Guest {
             self.line.get(at).map_or(&*self.seen.code, |it| app.releases[it.revision].code)
         };
         let is_withdrawn = |at: usize| match self.line.get(at) {
-            Some(moment) => moment.earliest > to && code(at) != app.releases[to].code,
-            None => {
-                self.earliest.is_none_or(|it| it > to)
-                    && app.is_withdrawn(&self.seen.code, self.seen.memory, to, known)
-            }
+            Some(moment) => app.is_withdrawn(moment.source, to, usize::MAX),
+            None => app.is_withdrawn(self.source, to, known),
         };
         let is_spoilt = |at: usize| {
             at > 0
@@ -323,26 +323,24 @@ impl Guest {
         good().find(|at| !is_spoilt(*at)).or(good().next())
     }
 
-    fn hand_over(&mut self, app: &App, code: &str, memory: u64) {
-        let seen = &mut self.seen;
+    fn hand_over(&mut self, app: &App, to: usize, memory: u64) {
+        let (seen, code) = (&mut self.seen, app.releases[to].code);
         if seen.code != code {
             let count = app.releases.len();
-            let all = || app.line(count).chain([app.current]).chain((0..count).rev());
-            let [revision, next_revision] = [(&*seen.code, seen.memory), (code, memory)]
-                .map(|(code, memory)| app.closest(all(), code, memory).unwrap());
+            let mut all = app.line(count).chain([app.current]).chain((0..count).rev());
+            let revision = all.find(|it| app.releases[*it].code == seen.code).unwrap();
             let (notes, was_paused) = (seen.notes.clone(), seen.hold == Hold::Paused);
-            let earliest =
-                self.earliest.replace(next_revision).map_or(revision, |it| it.min(revision));
-            self.line.push(Moment { revision, earliest, notes, was_paused });
+            let source = std::mem::replace(&mut self.source, to);
+            self.line.push(Moment { revision, source, memory: seen.memory, notes, was_paused });
             (seen.code, seen.hold) = (code.into(), if was_paused { Hold::Held } else { seen.hold });
         }
         seen.memory = memory;
     }
 
     fn return_to(&mut self, app: &App, index: usize) {
-        let Moment { revision, earliest, notes, was_paused } =
+        let Moment { revision, source, notes, was_paused, .. } =
             self.line.drain(index..).next().unwrap();
-        self.earliest = Some(earliest);
+        self.source = source;
         let seen = &mut self.seen;
         (seen.code, seen.notes, seen.has_failed) =
             (app.releases[revision].code.into(), notes, false);

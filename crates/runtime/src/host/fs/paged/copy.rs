@@ -46,23 +46,25 @@ impl Paged {
 
     /// Makes the changes of the request `id`, and remembers how that went. Returns whether any has put something
     /// in place.
-    pub fn copy_in(
+    pub fn copy_in<'a>(
         &mut self,
         id: u64,
-        changes: &[(String, Change)],
+        changes: &'a [(String, Change)],
         gathering: Gathering,
         now: u64,
-    ) -> bool {
-        let mut has_placed = false;
-        let failure = changes.iter().find_map(|(path, change)| {
+    ) -> Vec<&'a (String, Change)> {
+        let mut placed = Vec::new();
+        let failure = changes.iter().find_map(|one @ (path, change)| {
             let made = self.make_change(path, change, gathering, now);
-            made.map(|is_placed| has_placed |= is_placed).err().map(|why| complaint(path, why))
+            made.map(|is_placed| placed.extend(is_placed.then_some(one)))
+                .err()
+                .map(|why| complaint(path, why))
         });
         // It is none of the guest's doing.
         self.take_workspace_change();
         self.copies.push_front((id, failure));
         self.copies.truncate(WRITES_REMEMBERED);
-        has_placed
+        placed
     }
 
     /// How the request `id` went, if it has been carried out.
