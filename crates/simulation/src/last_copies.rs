@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use driftwood_controller::view::{Drain, Migrate, Upgrade};
-use driftwood_controller::{Command, Handle};
+use driftwood_controller::view::{Drain, Migrate, RefusalKind, Rewind, Upgrade};
+use driftwood_controller::{Answer, Command, Handle};
 use driftwood_executor::{CheckpointLimits, TailLimit};
+use driftwood_protocol::rewind::Before;
 use driftwood_protocol::{History, ProgramId};
 
 use crate::changes;
@@ -13,7 +14,7 @@ use crate::history::{Caches, Impairment};
 use crate::nemesis::Nemesis;
 use crate::operator::{APPS, Operator};
 use crate::scenario::await_health;
-use crate::world::{Host, chance, net, now, sleep, tally, timeout};
+use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
 
 const REACHED: &str = "last good copies put at risk";
 /// For each state that a scenario needs. A seed may never get there, as when its program exits.
@@ -40,7 +41,7 @@ pub enum Risk {
     FreshFork,
     /// Its owner reports checkpoints that a paused leader saves much later, and stores many more meanwhile.
     LateSave,
-    /// It is upgraded twice, after which only the first way back names the damaged checkpoint.
+    /// It is upgraded twice, after which only the first way back names the damaged checkpoint, and goes back there.
     WayBack,
 }
 
@@ -130,7 +131,32 @@ async fn upgrade_twice(operator: &Operator, program: ProgramId, name: &str) -> O
     upgrade().await?;
     tally(REACHED);
     sleep(SCRUBBED_WITHIN).await;
+    go_back_twice(operator, program, name).await;
     Some(())
+}
+
+/// Its users would take that for a loss, so they leave first, and it is removed afterwards.
+async fn go_back_twice(operator: &Operator, program: ProgramId, name: &str) {
+    operator.faults_over.cancel();
+    operator.tasks.close();
+    operator.tasks.wait().await;
+    for step in 1..=2 {
+        let (before, request) = (Some(Before::Upgrade), Some(format!("back-{step}")));
+        let how = Rewind { before, paused: true, request };
+        let rewind = async |leader: Handle| match leader
+            .command(Command::Rewind(name.into(), how.clone()))
+            .await
+        {
+            Err(it) if it.kind == RefusalKind::Conflict => Ok(Err(it)),
+            answer => answer.map(Ok),
+        };
+        match operator.retry("rewind a program", rewind).await {
+            Ok(Answer::Rewound(it)) if it.before_upgrade && it.program.outcome.is_none() => {}
+            other => return violate(format!("lost past: {name} has not gone back: {other:?}")),
+        }
+    }
+    tally("ways back taken");
+    operator.remove(name, program).await;
 }
 
 async fn release(operator: &Operator, program: ProgramId, command: Command) -> Option<()> {

@@ -69,7 +69,8 @@ pub async fn judge(operator: &Operator) {
     let began = now();
     for (name, user) in operator.programs().into_iter().filter(|_| keeping == Keeping::Briefly) {
         let is_due = |key: &String| {
-            let has_way_back = operator.cluster.history().subject(user.program).was_upgraded;
+            let has_way_back =
+                !operator.cluster.history().subject(user.program).upgrades.is_empty();
             !(has_way_back && operator.cluster.hand_over_segments(user.program).contains(key))
         };
         while let Some(key) = segments(operator, user.program).into_iter().find(is_due) {

@@ -84,6 +84,17 @@ impl Cluster {
         self.metadata.keys("programs").into_iter().filter_map(history).collect()
     }
 
+    /// The keys of the objects that the kept points of each program have lost, by its saved record.
+    pub fn losses(&self) -> Vec<(ProgramId, String)> {
+        let losses = |(key, value): (String, bytes::Bytes)| {
+            let Subject::Program(id) = Subject::of_key(&key)? else { return None };
+            Some(
+                driftwood_controller::losses_in_record(&value)?.into_iter().map(move |it| (id, it)),
+            )
+        };
+        self.metadata.values("programs").into_iter().filter_map(losses).flatten().collect()
+    }
+
     /// The keys of the segments that its saved record keeps for a day, so that an upgrade can be undone.
     pub fn hand_over_segments(&self, program: ProgramId) -> Vec<String> {
         let mut records = self.metadata.values("programs").into_iter();
@@ -188,6 +199,16 @@ impl Cluster {
         let verified_at = self.objects.seen_sound_at(&key);
         let was_verified = self.cached_copies(&key).iter().all(|(_, since)| *since < verified_at);
         self.expect_revocations(&key);
+        for (id, history) in self.histories() {
+            let refuge = history.refuge.filter(|it| it.old_code.is_some());
+            if refuge
+                .iter()
+                .flat_map(|it| &it.lineage.checkpoint.layers)
+                .any(|it| it.key(id) == key)
+            {
+                self.history().subject(id).damaged_in_refuge.push(key.clone());
+            }
+        }
         self.objects.damage(&key, is_lost);
         if was_verified && self.history().caches != Caches::All {
             let (cluster, watched) = (Arc::downgrade(self), key.clone());

@@ -29,8 +29,10 @@ pub struct ProgramHistory {
     /// Some of what is stored of it has been damaged or deleted.
     pub is_damaged: bool,
     pub has_run_on_faulty_processor: bool,
-    /// Whether some incarnation has handed its state to new code.
-    pub was_upgraded: bool,
+    /// The incarnations that have handed their state to new code, and when.
+    pub upgrades: Vec<(Epoch, Duration)>,
+    /// The layers of its old code that were damaged while its holders had to keep them.
+    pub damaged_in_refuge: Vec<String>,
     pub was_retried: bool,
     /// After that, the store lacked something of it while faults kept every good copy away.
     pub was_out_of_reach_since_retry: bool,
@@ -63,7 +65,7 @@ impl History {
 
     pub fn handle_status(&mut self, Incarnation { program, epoch }: Incarnation, status: &Status) {
         let subject = self.subject(program);
-        subject.was_upgraded |= matches!(status, Status::Upgraded(..));
+        subject.upgrades.extend(matches!(status, Status::Upgraded(..)).then(|| (epoch, now())));
         if Some(epoch) < subject.epoch {
             return;
         }

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use driftwood_controller::Handle;
-use driftwood_controller::view::{NodeRole, NodeState, ProblemKind, RefusalKind, StatusView};
+use driftwood_controller::view::{
+    NodeRole, NodeState, Problem, ProblemKind, RefusalKind, StatusView,
+};
+use driftwood_protocol::past::Segment;
+use driftwood_protocol::{Epoch, ProgramId};
 use futures::future::join_all;
 
 use crate::guest::BUILD;
@@ -71,24 +75,37 @@ pub async fn await_health(operator: &Operator) {
     operator.retry("see a healthy cluster", check).await;
 }
 
-/// Only the store has a history, or a way back that has been read there, and `status` reports their loss for a day.
-/// It is excused only for a program whose objects a fault has damaged, or for a fork while there is such a one.
+/// `status` reports for a day what kept points have lost. That is excused only if each such object is.
 fn without_damaged_histories(operator: &Operator, mut status: StatusView) -> StatusView {
-    let Some(lost) = status.problem_details.iter().find(|it| it.kind == ProblemKind::History)
-    else {
-        return status;
-    };
-    let is_damaged = |program| operator.cluster.history().subject(program).is_damaged;
-    let programs = operator.programs();
-    let is_named = |name: &str| lost.text.split([' ', ',']).any(|word| word == name);
-    let mut named = programs.iter().filter(|(name, _)| name.starts_with('p') && is_named(name));
-    if programs.iter().any(|it| is_damaged(it.1.program))
-        && named.all(|it| is_damaged(it.1.program))
-    {
+    let is_loss = |it: &&Problem| it.kind == ProblemKind::History && it.text.contains("has lost");
+    let Some(problem) = status.problem_details.iter().find(is_loss) else { return status };
+    let losses = operator.cluster.losses();
+    let is_named = |name: &str| problem.text.split([' ', ',']).any(|word| word == name);
+    let mut named = operator.programs().into_iter().filter(|it| is_named(&it.0));
+    // The leader may know of a loss that it has yet to save.
+    if !losses.is_empty() && named.all(|it| losses.iter().any(|loss| loss.0 == it.1.program)) {
+        for (program, key) in losses.iter().filter(|it| !may_be_lost(operator, it.0, &it.1)) {
+            violate(format!("lost past: no fault explains why program {program} lacks `{key}`"));
+        }
         tally("histories lost to damage");
-        status.problems.retain(|it| *it != lost.text);
+        status.problems.retain(|it| *it != problem.text);
     }
     status
+}
+
+/// A fault must have damaged that very object. Only the store has a history, but executors keep the checkpoint of
+/// a way back until that has been read in the store, after its upgrade and once it is no longer the refuge.
+fn may_be_lost(operator: &Operator, program: ProgramId, key: &str) -> bool {
+    let Some(read_at) = operator.cluster.objects.read_before_damage(key) else { return false };
+    let mut history = operator.cluster.history();
+    let own_epoch = key.strip_prefix(&format!("{}layer-", program.prefix()));
+    let own_epoch = own_epoch.and_then(|it| it.split('-').next()?.parse().ok()).map(Epoch);
+    let has_made_it_a_way_back =
+        |(epoch, at): &(Epoch, Duration)| Some(*epoch) >= own_epoch && *at <= read_at;
+    history.keeping != Keeping::Nothing
+        || Segment::serial_in(key).is_some()
+        || history.subject(program).upgrades.iter().any(has_made_it_a_way_back)
+            && history.subject(program).damaged_in_refuge.iter().all(|it| it != key)
 }
 
 /// The store must come to have a good copy of all that is named, even if no program reads it.

@@ -34,6 +34,8 @@ pub struct Objects {
 struct GroundTruth {
     /// What each object that is missing or corrupt ought to be.
     damaged: BTreeMap<String, Bytes>,
+    /// Each object that has ever been damaged, and when it had last been read, or read back, before that.
+    read_before_damage: BTreeMap<String, Duration>,
     /// The damage that is to be undone, each with a test of whether it is time to.
     undo_when: BTreeMap<String, Arc<dyn Fn() -> bool + Send + Sync>>,
     written: BTreeSet<String>,
@@ -77,7 +79,15 @@ impl Objects {
             true => at_once(self.bucket.delete(&key.into())).expect("memory forgets"),
             false => self.insert(key, with_bit_flipped(&sound)),
         }
-        self.truth.lock().damaged.insert(key.to_owned(), sound);
+        let read_at = self.seen_sound_at(key).max(self.last_written_at(key).unwrap_or_default());
+        let mut truth = self.truth.lock();
+        truth.damaged.insert(key.to_owned(), sound);
+        truth.read_before_damage.insert(key.to_owned(), read_at);
+    }
+
+    /// Nothing, if no fault has ever damaged it.
+    pub fn read_before_damage(&self, key: &str) -> Option<Duration> {
+        self.truth.lock().read_before_damage.get(key).copied()
     }
 
     /// No client sees the damage once `is_due` holds, unless the object has been written meanwhile.
