@@ -50,6 +50,10 @@ pub enum Mail {
     Waiting(Boot, bool),
     /// The turn that it waits for may begin.
     LetIn,
+    /// The memory that it waits for has been reserved.
+    Lodged,
+    /// Memory is short, so it is to sleep at once if it is still in this rest.
+    Sleep(crate::admission::Rest),
     /// Whether its app has a limit on turns.
     Limited(bool),
     Precedence(driftwood_worker::Precedence),

@@ -37,6 +37,11 @@ pub trait Platform: World + 'static {
         Memory::default()
     }
 
+    /// The same, and the uptime at which that was measured.
+    fn measured_memory(&self) -> (Memory, Duration) {
+        (self.memory(), self.uptime())
+    }
+
     /// Whether events gather even for an answer that is alone. That saves a real machine nothing. A
     /// simulation has too few answers to reach that code otherwise.
     fn always_gathers(&self) -> bool {

@@ -24,6 +24,7 @@ pub enum Wait {
     Store,
     Journal,
     Module,
+    Memory,
     /// The worker's watchdog judges this one, by what the kernel says of the process.
     Worker,
 }
@@ -36,6 +37,7 @@ impl Wait {
             Self::Store => "the checkpoint store",
             Self::Journal => "a log in the journal",
             Self::Module => "its module's machine code",
+            Self::Memory => "room in the executor's memory",
             Self::Worker => "its worker",
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::pressure::{Pressure, Queue, Shortage};
 
-use crate::admission::{self, Commits, Conditions};
+use crate::admission::{self, Commits, Conditions, Measurement, Resident};
 use crate::incarnation::{Ports, Waits};
 use crate::pressure::{PressureGauge, SLOW_COMMIT, Sample};
 
@@ -44,7 +44,7 @@ impl Sampler {
         self.sampled_at + admission::WINDOW / 2
     }
 
-    pub fn sample(&mut self, ports: &Ports, uses: &[Use]) {
+    pub fn sample(&mut self, ports: &Ports, uses: &[Use], residents: Vec<Resident>) {
         let Ports { platform, log, restorer, clock, admission, .. } = ports;
         for it in uses {
             // That is a worker's word, and a guest may have taken it over.
@@ -77,7 +77,10 @@ impl Sampler {
             commits,
             is_short_of_memory: sample.is_short_of_memory,
         };
+        let (memory, at) = platform.measured_memory();
         admission.with(|admission, now| {
+            let measured = Measurement { memory, at };
+            admission.lodging.handle_sample(now, measured, sample.is_short_of_memory, residents);
             for Use { program, app, cpu, .. } in uses.iter().filter(|it| !it.cpu.is_zero()) {
                 admission.handle_use(now, *program, app, (*cpu).min(REPORTED_WINDOW));
             }

@@ -17,6 +17,8 @@ pub enum Safeguard {
     KeepingReports,
     /// An executor syncs the files that replace another before it deletes that.
     SyncBeforeDrop,
+    /// A wake waits until its memory has been reserved.
+    MemoryReservation,
     /// A bookie refuses entries for a ledger that is fenced.
     LogFencing,
     /// An anchor lets no old epoch attach.

@@ -18,6 +18,7 @@ mod changes;
 mod closed_requests;
 mod cluster;
 mod faults;
+mod full_memory;
 mod guest;
 mod history;
 mod interrupted_failovers;

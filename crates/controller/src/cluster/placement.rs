@@ -7,7 +7,7 @@ use super::Cluster;
 use super::fleet::Departure;
 use super::placer::{self, Duty, WhyNot, Wish};
 use super::policies::shedding::{self, Round};
-use super::policies::{Proposal, evacuation, requests};
+use super::policies::{Proposal, crowding, evacuation, requests};
 use crate::view::RefusalKind::{Overloaded, Unavailable};
 use crate::view::{Ending, Refusal};
 
@@ -35,6 +35,9 @@ impl Cluster {
         let may_rebalance = self.leader.policy.rebalance;
         for source in shedding::sources(&self.fleet, may_rebalance, now) {
             self.shed_load(source);
+        }
+        for source in crowding::sources(&self.fleet) {
+            self.spread_sleepers(source);
         }
         if may_rebalance {
             let mut givers = self.policies.load_sharing.givers(&self.fleet, now);
@@ -166,6 +169,15 @@ impl Cluster {
         history.expect(-millicores);
         history.shed_at = Some(self.now);
         Some(())
+    }
+
+    fn spread_sleepers(&mut self, boot: Boot) {
+        let source = self.fleet.executor(boot);
+        let wishes = source.map(|it| crowding::wishes(it, &self.fleet, self.now));
+        let moved = wishes.iter().flatten().take_while(|wish| self.grant(wish).is_ok()).count();
+        if let Some(source) = self.fleet.executor_mut(boot).filter(|_| moved > 0) {
+            source.history.shed_at = Some(self.now);
+        }
     }
 
     fn shed_load(&mut self, boot: Boot) {

@@ -9,11 +9,13 @@
 //!
 //! Each incarnation states where it stands. A request waits at its anchor, which refuses it after a while. A
 //! message or an alarm waits in its worker, or for a sleeper at its anchor, for as long as it takes.
+//! A sleeper's turn that has got its place then waits in the same way for [memory](lodging), as every other wake does.
 //! The app that uses least goes first. It has no clock, and never refuses anything itself.
 
 mod contention;
 mod journal_limit;
 mod line;
+mod lodging;
 mod quotas;
 mod room;
 mod shared;
@@ -34,6 +36,8 @@ use driftwood_worker::Precedence;
 use self::contention::Contention;
 pub use self::journal_limit::Commits;
 use self::line::{Line, Ticket};
+use self::lodging::Lodging;
+pub use self::lodging::{Claimant, Measurement, Resident, Rest};
 use self::room::{Appetite, Place, Room};
 pub use self::room::{Conditions, QUIET_AFTER, WINDOW};
 pub use self::shared::{SharedAdmission, counted_metrics};
@@ -113,6 +117,9 @@ pub struct Admission {
     /// The last shortage other than of cores that has held a turn back, and when.
     shortage: Option<(Shortage, Duration)>,
     admitted: VecDeque<Admitted>,
+    pub lodging: Lodging,
+    /// The turns that have their places and wait for memory, and since when they have waited at all.
+    unlodged: BTreeMap<ProgramId, Duration>,
     quota_places: TurnPlaces,
 }
 
@@ -140,6 +147,8 @@ impl Admission {
             line_since: None,
             shortage,
             admitted,
+            lodging: Lodging::default(),
+            unlodged: BTreeMap::new(),
             quota_places: TurnPlaces::default(),
         }
     }
@@ -149,7 +158,12 @@ impl Admission {
         if self.seats.get(&program).map(|it| it.stage).unwrap_or_default() == stage {
             return;
         }
-        let before = self.vacate(now, program).filter(|it| it.stage != Stage::UnderWay);
+        let is_unlodged = self.unlodged.remove(&program).is_some();
+        let before =
+            self.vacate(now, program).filter(|it| it.stage != Stage::UnderWay || is_unlodged);
+        if stage == Stage::Idle {
+            self.lodging.handle_turn_gone(now, program);
+        }
         let earlier = self.refused.remove(&program).filter(|(_, until)| now < *until);
         let (asked_at, since) = match &before {
             Some(seat) => (seat.asked_at, seat.since),
@@ -166,6 +180,34 @@ impl Admission {
             }
         }
         self.admit(now);
+    }
+
+    /// The program has no worker, and its guest has so many `bytes`.
+    pub fn handle_asleep(&mut self, now: Duration, program: ProgramId, app: &str, bytes: u64) {
+        let app = self.app(now, app);
+        self.lodging.handle_asleep(now, program, app, bytes);
+    }
+
+    /// See [`Lodging::handle_arriving`].
+    pub fn handle_arriving(
+        &mut self,
+        now: Duration,
+        program: ProgramId,
+        app: &str,
+        bytes: Option<u64>,
+    ) {
+        let app = self.app(now, app);
+        self.lodging.handle_arriving(now, program, app, bytes);
+    }
+
+    /// A program that waited for memory has it. So may its turn begin, if that waited too.
+    pub fn poll_lodged(&mut self, now: Duration) -> Option<ProgramId> {
+        let program = self.lodging.poll_granted()?;
+        if let Some(asked_at) = self.unlodged.remove(&program) {
+            let (app, waited) = (self.seats[&program].app.clone(), now.saturating_sub(asked_at));
+            self.admitted.push_back(Admitted { program, app, waited });
+        }
+        Some(program)
     }
 
     /// At most so many of the app's programs get a turn, with those that have one already.
@@ -212,11 +254,15 @@ impl Admission {
             }
             !place.is_quiet(now)
         });
-        self.apps.retain(|_, it| {
-            it.limit.is_some()
+        self.apps.retain(|name, it| {
+            let is_kept = it.limit.is_some()
                 || it.under_way > 0
                 || !it.line.is_empty()
-                || now < it.seen_at + APP_KEPT_FOR
+                || now < it.seen_at + APP_KEPT_FOR;
+            if !is_kept {
+                self.lodging.forget_app(name);
+            }
+            is_kept
         });
         self.refused.retain(|_, (_, until)| now < *until);
         self.room.handle_sample(
@@ -226,7 +272,8 @@ impl Admission {
         );
         let is_tight = self.room.load() >= ASKING_LOAD
             || conditions.commits != Commits::Quick
-            || conditions.is_short_of_memory;
+            || conditions.is_short_of_memory
+            || self.lodging.may_run_short();
         if is_tight || self.apps.values().any(|it| it.limit.is_some()) {
             self.asks_until = now + ASKING_LASTS;
         }
@@ -261,7 +308,7 @@ impl Admission {
 
     /// Whether it needs samples more often than once in a [`WINDOW`].
     pub fn is_busy(&self) -> bool {
-        !self.places.is_empty() || !self.waiting_apps.is_empty()
+        !self.places.is_empty() || !self.waiting_apps.is_empty() || self.lodging.has_line()
     }
 
     /// The lines that wait for room, and not for their apps' quotas.
@@ -272,6 +319,7 @@ impl Admission {
     pub fn queue(&self, now: Duration) -> Queue {
         let tickets = self.lines().flat_map(|it| it.line.tickets());
         let waits = tickets.map(|(_, program)| now.saturating_sub(self.seats[program].asked_at));
+        let waits = waits.chain(self.lodging.waits().map(|since| now.saturating_sub(since)));
         waits.fold(Queue::default(), |sum, wait| Queue {
             turns: sum.turns + 1,
             longest_wait_ms: sum.longest_wait_ms.max(millis(wait)),
@@ -301,7 +349,11 @@ impl Admission {
             let seat = self.vacate(now, program).expect("it has a ticket");
             let (name, stage) = (seat.app.clone(), seat.stage);
             let waited = now.saturating_sub(seat.asked_at);
-            self.admitted.push_back(Admitted { program, app: name.clone(), waited });
+            if self.lodging.claim(now, program, Claimant::Turn) {
+                self.admitted.push_back(Admitted { program, app: name.clone(), waited });
+            } else {
+                self.unlodged.insert(program, seat.asked_at);
+            }
             self.occupy(now, program, Seat { stage: Stage::UnderWay, ..seat });
             let app = self.apps.entry(name.clone()).or_default();
             app.line.handle_served();
@@ -312,7 +364,9 @@ impl Admission {
             }
         }
         let first = self.lines().next().map(|it| self.room.lack(&it.appetite, true));
-        self.line_since = first.and(self.line_since.or(Some(now)));
+        let has_line = first.is_some() || self.lodging.has_line();
+        self.line_since = has_line.then(|| self.line_since.unwrap_or(now));
+        let first = self.lodging.is_short(now).then_some(Some(Shortage::Memory)).or(first);
         if let Some(lack) = first {
             self.asks_until = now + ASKING_LASTS;
             self.shortage =

@@ -44,6 +44,12 @@ impl SharedAdmission {
         let (now, was_busy) = (self.clock.uptime(), admission.is_busy());
         let result = act(&mut admission, now);
         self.links.set_patience(admission.patience(now));
+        while let Some(program) = admission.poll_lodged(now) {
+            self.links.post(program, Mail::Lodged);
+        }
+        while let Some((program, rest)) = admission.lodging.poll_to_sleep() {
+            self.links.post(program, Mail::Sleep(rest));
+        }
         while let Some(Admitted { program, app, waited }) = admission.poll_admitted() {
             WAITS.with_label_values(&[&*app]).observe(waited.as_secs_f64());
             self.links.post(program, Mail::LetIn);

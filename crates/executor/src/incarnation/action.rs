@@ -13,7 +13,7 @@ use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, Span};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Command, Event, LinkId};
 
-use crate::admission::Stage;
+use crate::admission::{Claimant, Stage};
 use crate::holder::{Backlog, Point};
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Urgency};
@@ -25,6 +25,8 @@ use crate::scheduler::Work;
 pub enum Action {
     /// Rebuild the program, and answer with [`Input::Restored`]. Its worker is the incarnation's.
     Restore(Source),
+    /// Reserve the sleeper's memory, and answer with [`Mail::Lodged`].
+    Claim(Claimant),
     Command(Command),
     /// Send [`Command::Capture`] once there is room for this kind of work.
     Capture {
@@ -69,6 +71,8 @@ pub enum Action {
     Tell(News),
     /// Tell the executor's admission where the program now stands.
     Stage(Stage),
+    /// Tell it that the program sleeps, and how much memory its guest has.
+    Asleep(u64),
     /// Tell it that the program leaves in the middle of a turn.
     LeaveInTurn,
     /// Let the anchor announce the requests that wait for it.

@@ -13,6 +13,7 @@ mod opening;
 mod past;
 mod preparation;
 mod replica;
+mod reserving;
 mod review;
 mod trial;
 
@@ -35,7 +36,9 @@ pub use self::past::Copier;
 pub use self::preparation::{Bequest, Preparation};
 use self::replica::cursor_after;
 pub use self::replica::{Cost, Replica, Restored};
+pub use self::reserving::reserving;
 pub use self::trial::{Candidate, Start};
+use crate::admission::SharedAdmission;
 use crate::history::recent::Recent;
 use crate::holder::{Holders, Point};
 use crate::layers::Layers;
@@ -70,6 +73,7 @@ pub struct Restorer {
     /// This boot's own.
     pub log: Arc<Log>,
     pub scheduler: Scheduler,
+    pub admission: Arc<SharedAdmission>,
     pub outbox: Outbox,
 }
 
@@ -118,14 +122,14 @@ impl Restorer {
             self.tails.look_ahead(log, durable);
         }
         let claim = self.holders.expect_replica(assignment.spec.id, assignment.holders.clone());
-        Preparation::start(Some((base, claim)), progress.clone(), |claimed| async move {
+        Preparation::start(Some((base, claim)), occasion, progress.clone(), |claimed| async move {
             let waiting = match occasion {
                 Occasion::Move => Waiting::by_assignment(claimed),
                 Occasion::Failure => Waiting { users: Demand::urgent(), assignment: claimed },
             };
             tokio::select! {
                 biased;
-                replica = self.build_round(&assignment, earlier, &waiting) => replica,
+                replica = reserving(Some(occasion), self.build_round(&assignment, earlier, &waiting)) => replica,
                 never = self.report_stalls(assignment.incarnation(), progress) => match never {},
             }
         })

@@ -139,6 +139,7 @@ impl Restorer {
         (recovery.fetch_us, recovery.drafts) = (stopwatch.lap_us(), replica.chain.drafts);
         if let Some(top) = replica.chain.layers.last().filter(|_| !replica.chain.is_unsettled) {
             replica.restored.sleeper = self.layers.sleeper(spec, top).await;
+            replica.restored.sleeper_bytes = top.memory_bytes() as u64;
         }
         if replica.restored.sleeper.is_some() { Ok(replica) } else { self.load(replica).await }
     }
@@ -183,6 +184,7 @@ impl Restorer {
         let (mut stopwatch, template) =
             (Stopwatch::start(), self.modules.template(&spec.module).await?);
         replica.restored.sleeper = None;
+        self.reserve(&spec, layers.last().map(|top| top.memory_bytes() as u64)).await;
 
         let _ticket = self.scheduler.admit(Work::Restore).await;
         let worker = Worker::start(&*template)?;

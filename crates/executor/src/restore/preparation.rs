@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_protocol::Checkpoint;
+use driftwood_protocol::control::Occasion;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -14,6 +15,7 @@ use crate::progress::Progress;
 pub struct Preparation {
     round: AbortOnDropHandle<Option<Replica>>,
     claimed: Demand,
+    pub occasion: Occasion,
     /// Shared with the rounds before, which it may wait for, and with the restore that takes it over.
     progress: Progress,
     /// Unless it is new code: what the replica is built from, and [its claim](crate::holder::Holders::expect_replica).
@@ -39,6 +41,7 @@ impl Preparation {
     /// Starts `round`, which is given a demand that is raised once its replica is claimed.
     pub(super) fn start<F>(
         base: Option<(Checkpoint, Arc<()>)>,
+        occasion: Occasion,
         progress: Progress,
         round: impl FnOnce(Demand) -> F,
     ) -> Self
@@ -47,7 +50,7 @@ impl Preparation {
     {
         let claimed = Demand::default();
         let round = tokio::spawn(progress.track(round(claimed.clone())));
-        Self { round: AbortOnDropHandle::new(round), claimed, progress, base }
+        Self { round: AbortOnDropHandle::new(round), claimed, occasion, progress, base }
     }
 
     /// Whether a restore from `checkpoint` could go on from its replica. If not, it is not worth waiting for.
@@ -63,7 +66,9 @@ impl Preparation {
     pub fn for_successor() -> (Self, Bequest) {
         let (bequest, successor) = oneshot::channel();
         (
-            Self::start(None, Progress::default(), |_| async { successor.await.ok() }),
+            Self::start(None, Occasion::Move, Progress::default(), |_| async {
+                successor.await.ok()
+            }),
             Bequest(bequest),
         )
     }

@@ -6,12 +6,13 @@ use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Incarnation, Memory, Report, Vitals, micros};
 
 use super::{Slot, Supervisor, TICK};
+use crate::admission::Resident;
 use crate::idlers;
 use crate::incarnation::Usage;
 use crate::mail::Mail;
 use crate::sampler::Use;
 
-/// Memory is measured this often, so the last heap shows there before the next is let in.
+/// Memory is measured at least this often, so the last heap shows there before the next is let in.
 const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
 /// As many as the controller moves off an executor at a time.
 const LARGEST_MAX: usize = 8;
@@ -47,6 +48,8 @@ impl Supervisor {
         vitals.flapping = self.connections.flapping(now);
         vitals.unsteady = self.connections.unsteady(now);
         vitals.memory = self.ports.platform.memory();
+        (vitals.memory_claims, vitals.crowded_out) =
+            self.ports.admission.with(|it, now| (it.lodging.claims(), it.lodging.crowded_out(now)));
         vitals.programs = self.slots.len() + self.preparations.len();
         let downloading = self.preparations.iter().filter(|(_, it)| it.progress().is_downloading());
         vitals.downloading = downloading.map(|(program, _)| *program).collect();
@@ -108,19 +111,22 @@ impl Supervisor {
 
     pub fn sample(&mut self) {
         self.active.extend(self.stirred.lock().drain(..));
-        let mut uses = Vec::new();
+        let (mut uses, mut residents) = (Vec::new(), Vec::new());
         for program in &self.active {
             let Some(Slot { gauges, sampled, app, .. }) = self.slots.get_mut(program) else {
                 continue;
             };
-            let Usage { busy, waits, .. } = gauges.get();
+            let Usage { busy, waits, memory_bytes: bytes, rest, .. } = gauges.get();
+            if bytes > 0 {
+                residents.push(Resident { program: *program, app: app.clone(), bytes, rest });
+            }
             let before = std::mem::replace(sampled, (busy, waits));
             if before != *sampled {
                 let (cpu, waits) = (busy - before.0, waits - before.1);
                 uses.push(Use { program: *program, app: app.clone(), cpu, waits });
             }
         }
-        self.sampler.sample(&self.ports, &uses);
+        self.sampler.sample(&self.ports, &uses, residents);
         // A guest that does not run needs no weight, and hears of it once it has.
         let precedences = self
             .ports
@@ -138,6 +144,9 @@ impl Supervisor {
     fn largest(&self) -> Vec<(ProgramId, u64)> {
         let sizes = self.active_slots().map(|slot| (slot.id.program, slot.counted.memory_bytes));
         let mut sizes: Vec<_> = sizes.filter(|(_, bytes)| *bytes > 0).collect();
+        self.ports
+            .admission
+            .with(|it, now| sizes.retain(|(id, _)| !it.lodging.is_leaving(now, *id)));
         sizes.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
         sizes.truncate(LARGEST_MAX);
         sizes

@@ -71,6 +71,9 @@ pub struct Vitals {
     pub paused_ms: u64,
     /// The few programs with the most linear memory, largest first, if its own is over half full.
     pub largest: Vec<(ProgramId, u64)>,
+    /// A few of the sleepers that wait for memory, with their sizes, if that has been short for a while.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crowded_out: Vec<(ProgramId, u64)>,
     /// A few of the programs that have computed for a minute while a user waits.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hung: Vec<ProgramId>,
@@ -78,6 +81,9 @@ pub struct Vitals {
     pub memory_bytes: u64,
     /// All that it and its workers take, and may.
     pub memory: Memory,
+    /// What is about to change that.
+    #[serde(default)]
+    pub memory_claims: MemoryClaims,
     /// How many programs and replicas it had by then.
     pub programs: usize,
     /// Time spent running guests since it booted.
@@ -116,6 +122,15 @@ impl Vitals {
             paused_ms: self.paused_ms,
         } = progress;
     }
+}
+
+/// What an executor's measurement of its memory does not show yet. Guests count with their whole memories.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryClaims {
+    /// Reserved for sleepers that are being woken.
+    pub waking_bytes: u64,
+    /// Of idle programs that are falling asleep to make room.
+    pub leaving_bytes: u64,
 }
 
 /// An executor's memory. Both figures are zero if it does not know them.

@@ -10,7 +10,7 @@ use driftwood_executor::{CpuTimes, DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
 use driftwood_protocol::ClusterId;
-use driftwood_protocol::control::Status;
+use driftwood_protocol::control::{Memory, Status};
 use driftwood_protocol::pressure::{Load, Pressure};
 use driftwood_runtime::World;
 use driftwood_worker::InProcess;
@@ -21,12 +21,15 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::{Cluster, bookie_address, rack};
+use crate::full_memory::GUEST_BYTES;
 use crate::guest;
 use crate::history::Caches;
 use crate::world::net::Tcp;
 use crate::world::{self, Host, chance, sleep};
 
 const CLUSTER: ClusterId = ClusterId(1);
+/// As seldom as a real executor does.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// Runs the node that belongs on `host`, until it exits.
@@ -70,8 +73,16 @@ impl Cluster {
         let (started, uptime_then) = (Instant::now(), chance::millis(0..1_000_000));
         let (cluster, runtime) = (self.clone(), Handle::current());
         let overloaded_until = self.history().overloaded_until;
-        let platform =
-            Arc::new(Hardware { cluster, host, runtime, started, uptime_then, overloaded_until });
+        let measured = Default::default();
+        let platform = Arc::new(Hardware {
+            cluster,
+            host,
+            runtime,
+            started,
+            uptime_then,
+            overloaded_until,
+            measured,
+        });
         let workers = InProcess {
             engine: guest::engine(),
             world: platform.clone(),
@@ -191,6 +202,8 @@ struct Hardware {
     started: Instant,
     uptime_then: Duration,
     overloaded_until: Duration,
+    /// Its memory as it was last measured, and when that was.
+    measured: parking_lot::Mutex<(Memory, Duration)>,
 }
 
 impl World for Hardware {
@@ -223,6 +236,21 @@ impl Platform for Hardware {
     /// That comes and goes in an overload.
     fn is_short_of_memory(&self) -> bool {
         world::now() < self.overloaded_until && (self.uptime().as_secs() / 3).is_multiple_of(4)
+    }
+
+    fn memory(&self) -> Memory {
+        self.measured.lock().0
+    }
+
+    fn measured_memory(&self) -> (Memory, Duration) {
+        let (capacity_bytes, now) = (self.cluster.history().capacity_bytes, self.uptime());
+        let mut measured = self.measured.lock();
+        if now >= measured.1 + MEASURE_EVERY {
+            let workers = self.cluster.workers(self.host).count();
+            let used_bytes = if capacity_bytes > 0 { workers * GUEST_BYTES } else { 0 };
+            *measured = (Memory { capacity_bytes, used_bytes }, now);
+        }
+        *measured
     }
 
     fn bytes_per_core_second(&self) -> f64 {

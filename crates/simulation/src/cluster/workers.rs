@@ -55,6 +55,11 @@ impl Workers {
         self.0.lock().iter().filter_map(Weak::upgrade).any(|fate| runs(&fate.lock()))
     }
 
+    /// How many there are.
+    pub fn count(&self) -> u64 {
+        self.0.lock().iter().filter(|fate| fate.strong_count() > 0).count() as u64
+    }
+
     /// Those that start from now on need so much of the machine's one core.
     pub fn set_restore_time(&self, time: Duration) {
         *self.2.lock() = time;

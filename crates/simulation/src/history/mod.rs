@@ -60,6 +60,8 @@ pub struct History {
     pub traps_often: bool,
     /// Until when executors have room for only a turn or two each. Set before any starts.
     pub overloaded_until: Duration,
+    /// Each executor's memory, of which every worker takes the same part. While this is zero, none is measured.
+    pub capacity_bytes: u64,
     /// Whether leaders read only one list in each tick. Set before any starts.
     pub reads_lists_slowly: bool,
     /// Whether most users can resume.
@@ -83,6 +85,7 @@ impl History {
             impairments: Impairments::new(hosts),
             has_random_faults: false,
             overloaded_until: Duration::ZERO,
+            capacity_bytes: 0,
             has_early_corruption: false,
             has_executor_without_cache: false,
             caches: Caches::Most,

@@ -23,9 +23,8 @@ pub(super) const SUSTAINED_WITH_RANDOM_LASTS: Duration = Duration::from_secs(55)
 pub(super) async fn inject(operator: &Operator, scenario: Scenario) -> bool {
     match scenario {
         Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => unreachable!(),
-        Scenario::Overload | Scenario::Histories => {
-            unreachable!("another has been drawn in the place of each of these")
-        }
+        Scenario::Overload | Scenario::Histories => unreachable!("another has been drawn"),
+        Scenario::FullMemory => unreachable!("it has no faults but its own"),
         Scenario::Rewinds | Scenario::Releases => unreachable!("it has programs of its own"),
         Scenario::OverloadOfRequests | Scenario::OverloadOfAlarms => unreachable!("likewise"),
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),

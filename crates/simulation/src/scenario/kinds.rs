@@ -86,6 +86,8 @@ pub enum Scenario {
     OverloadOfRequests,
     /// Users speak amid more alarms than there is room for, with no other fault.
     OverloadOfAlarms,
+    /// Ten times more sleepers are woken than fit in memory, beside programs that are in use.
+    FullMemory,
     /// A program of its own is rewound again and again, with faults of one kind that aim at the steps of that.
     Rewinds,
     /// An app of its own gets a release and perhaps a rollback, likewise.
@@ -159,6 +161,7 @@ impl Scenario {
             }
             Self::LostHolders | Self::QuietLinks | Self::LastCopy(Risk::FreshFork) => Some(5),
             Self::SecondLoss | Self::Trial(Trial::LongLists { .. }) => Some(6),
+            Self::FullMemory => Some(crate::full_memory::EXECUTORS),
             Self::StaggeredReturn => Some(crate::staggered_return::EXECUTORS),
             _ => None,
         }
@@ -178,6 +181,7 @@ impl Scenario {
             Self::LastCopy(risk) => risk.limits(drawn),
             // A sleeper needs only one standby.
             Self::SecondLoss => CheckpointLimits { sleep_after: Duration::from_hours(1), ..drawn },
+            Self::FullMemory => CheckpointLimits::default(),
             // Every program is awake, and has records to replay.
             Self::StaggeredReturn => CheckpointLimits {
                 sleep_after: Duration::from_hours(1),
@@ -240,6 +244,7 @@ impl FromStr for Scenario {
             Self::Overload,
             Self::OverloadOfRequests,
             Self::OverloadOfAlarms,
+            Self::FullMemory,
             Self::Rewinds,
             Self::Releases,
         ];

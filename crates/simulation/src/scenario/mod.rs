@@ -88,6 +88,9 @@ pub async fn play(scenario: Option<Scenario>) {
         let is_stopped = scenario == Scenario::StopAmidClosedRequests;
         return crate::closed_requests::play(&operator, is_stopped).await;
     }
+    if scenario == Scenario::FullMemory {
+        return crate::full_memory::play(&operator).await;
+    }
     if scenario == Scenario::Rewinds {
         return crate::rewinds::play(&operator).await;
     }

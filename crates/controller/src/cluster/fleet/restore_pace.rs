@@ -64,7 +64,9 @@ impl Executor {
     pub fn has_memory_to_restore(&self, bytes: u64) -> bool {
         let memory = self.vitals.memory;
         let reserved = self.restoring_bytes().saturating_add(self.pace.unmeasured.bytes());
-        memory.percent_with(reserved.saturating_add(bytes)) < CRITICAL_PERCENT
+        let waking = self.vitals.memory_claims.waking_bytes;
+        memory.percent_with(reserved.saturating_add(waking).saturating_add(bytes))
+            < CRITICAL_PERCENT
             || reserved == 0 && memory.percent_with(0) < SHED_PERCENT
     }
 

@@ -3,6 +3,7 @@
 //! A policy is told facts, reads the [`Fleet`](super::fleet::Fleet), and returns [`Wish`]es. It never chooses an
 //! executor for itself without the [placer](super::placer)'s consent, and it can change nothing but its own state.
 
+pub mod crowding;
 pub mod evacuation;
 pub mod load_sharing;
 pub mod races;

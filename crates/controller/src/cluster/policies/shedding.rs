@@ -1,11 +1,14 @@
 //! Takes programs off an executor that is short of memory, or that its machine keeps pausing. None of them is to
 //! blame for that.
 //!
+//! An executor puts its idle programs to sleep by itself, so this goes by what it will use once they have left.
+//!
 //! It goes in rounds. One begins only once the last one's moves are over and their effect has been
 //! measured, so it stops as soon as it has done enough.
 
 use std::time::Duration;
 
+use driftwood_protocol::control::{Memory, Vitals};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::Proposal;
@@ -34,7 +37,7 @@ pub enum Round {
 /// The executors that are due for a round.
 pub fn sources(fleet: &Fleet, may_shed_for_cpu: bool, now: Duration) -> Vec<Boot> {
     let strained = fleet.executors().values().filter(|it| {
-        let is_strained = it.vitals.memory.percent_with(0) >= SHED_PERCENT
+        let is_strained = staying(it).percent_with(0) >= SHED_PERCENT
             || (it.history.suffers_pauses() && may_shed_for_cpu);
         let is_measured = it.history.shed_at.is_none_or(|at| now >= at + MEASURED_AFTER);
         is_strained && is_measured && it.is_healthy()
@@ -43,7 +46,7 @@ pub fn sources(fleet: &Fleet, may_shed_for_cpu: bool, now: Duration) -> Vec<Boot
 }
 
 pub fn round(source: &Executor, fleet: &Fleet, now: Duration) -> Round {
-    match source.vitals.memory.percent_with(0) {
+    match staying(source).percent_with(0) {
         CRITICAL_PERCENT.. => Round::Stop(largest_that_run(source, fleet)),
         _ if fleet.each(source.owned()).any(|it| it.is_live() && !it.is_movable()) => Round::Wait,
         SHED_PERCENT.. => Round::Move(moves_for_memory(source, fleet, now)),
@@ -56,14 +59,22 @@ fn largest<'a>(source: &'a Executor, fleet: &'a Fleet) -> impl Iterator<Item = (
     largest.filter_map(|&(id, bytes)| Some((fleet.program(id)?, bytes)))
 }
 
-fn bytes_above(percent: u64, source: &Executor) -> u64 {
-    let memory = source.vitals.memory;
+/// Its memory, without the programs that are falling asleep.
+fn staying(source: &Executor) -> Memory {
+    let Vitals { memory, memory_claims, .. } = source.vitals;
+    Memory { used_bytes: memory.used_bytes.saturating_sub(memory_claims.leaving_bytes), ..memory }
+}
+
+fn bytes_above(percent: u64, memory: Memory) -> u64 {
     memory.used_bytes.saturating_sub(memory.capacity_bytes / 100 * percent)
 }
 
+/// Those that do nothing go first, since their executor could not put them to sleep.
 fn largest_that_run(source: &Executor, fleet: &Fleet) -> Vec<(ProgramId, u64)> {
-    let (mut excess, mut chosen) = (bytes_above(SHED_PERCENT, source), Vec::new());
-    for (program, bytes) in largest(source, fleet) {
+    let (mut excess, mut chosen) = (bytes_above(SHED_PERCENT, staying(source)), Vec::new());
+    let mut largest = Vec::from_iter(largest(source, fleet));
+    largest.sort_by_key(|(it, _)| fleet.usage_of(it).cpu_millicores > 0);
+    for (program, bytes) in largest {
         if excess > 0 && program.activity == Activity::Running {
             // One that could not leave the last time may have to stay again.
             if program.failed_on() != Some(source.boot) {
@@ -78,7 +89,7 @@ fn largest_that_run(source: &Executor, fleet: &Fleet) -> Vec<(ProgramId, u64)> {
 fn moves_for_memory(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
     let free = largest(source, fleet).filter(|(it, _)| it.may_move(now));
     let wishes = free.map(|(it, bytes)| (wish(it, bytes, false), bytes)).collect();
-    Proposal { wishes, enough: bytes_above(FULL_PERCENT, source) }
+    Proposal { wishes, enough: bytes_above(FULL_PERCENT, staying(source)) }
 }
 
 fn moves_for_cpu(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {

@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use driftwood_protocol::control::{Memory, Report};
+use driftwood_protocol::control::{Memory, Report, Status};
 use driftwood_protocol::usage::Share;
 
 use super::world::*;
@@ -134,9 +134,7 @@ fn a_program_that_overloads_whichever_executor_it_is_on_does_not_wander() {
     assert!(fleet.moves() < 12, "{}", fleet.moves());
 }
 
-/// Sleepers that have been woken stay in memory for 20 s, and the leader stops programs by their size alone.
 #[test]
-#[should_panic = "a known issue"]
 fn a_program_in_use_is_not_stopped_to_make_room_for_idle_ones() {
     let mut fleet = Fleet::new(2, 40);
     fleet.grow("e0", 46);
@@ -149,5 +147,32 @@ fn a_program_in_use_is_not_stopped_to_make_room_for_idle_ones() {
         fleet.world.report(&owner, Report::Usage([("chat".to_owned(), awake)].into()));
         fleet.pass(1);
     }
-    assert!(fleet.world.state("p0") == ProgramState::Running, "a known issue");
+    assert_eq!(fleet.world.state("p0"), ProgramState::Running);
+}
+
+#[test]
+fn nothing_is_stopped_or_moved_while_idle_programs_make_room() {
+    let mut fleet = Fleet::new(2, 20);
+    fleet.grow("e0", 98);
+    fleet.world.node("e0").vitals.memory_claims.leaving_bytes = 300 * MIB;
+    fleet.pass(10);
+    assert_eq!((fleet.moves(), fleet.running()), (0, 20));
+}
+
+#[test]
+fn sleepers_that_wait_for_memory_move_to_an_executor_with_room_unless_its_own_wait_too() {
+    for (is_other_short, moves) in [(false, 3), (true, 0)] {
+        let mut fleet = Fleet::new(2, 20);
+        fleet.grow("e0", 65);
+        let waiting = Vec::from_iter(fleet.world.node("e0").running().take(3));
+        for it in &waiting {
+            fleet.world.report("e0", Report::Status(*it, Status::Sleeping));
+        }
+        fleet.world.node("e0").vitals.crowded_out =
+            waiting.iter().map(|it| (it.program, 65 * MIB)).collect();
+        fleet.world.node("e1").vitals.pressure.shortage =
+            is_other_short.then_some(Shortage::Memory);
+        fleet.pass(10);
+        assert_eq!(fleet.moves(), moves);
+    }
 }

@@ -262,6 +262,15 @@ impl Checkpointer {
         self.policy.stay_awake(now);
     }
 
+    /// When it last made a record, or sleep was put off.
+    pub fn active_at(&self) -> Duration {
+        self.policy.active_at()
+    }
+
+    pub fn hasten_sleep(&mut self) {
+        self.policy.hasten_sleep();
+    }
+
     /// Builds on `base` from now on, if that has replaced some of the checkpoint's layers.
     pub fn handle_base(&mut self, base: Layer, actions: &mut VecDeque<Action>) {
         if self.checkpoint.layers.iter().any(|layer| base.is_rewrite_of(layer)) {

@@ -59,7 +59,7 @@ pub struct Ports {
     pub clock: Arc<Clock>,
     pub log: Arc<Log>,
     pub links: Arc<Links>,
-    pub admission: SharedAdmission,
+    pub admission: Arc<SharedAdmission>,
     pub restorer: Arc<Restorer>,
     pub peers: Peers,
     pub outbox: Outbox,
@@ -96,7 +96,10 @@ struct Seat(Arc<Ports>, Arc<Spec>);
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.0.admission.with(|it, now| it.handle_stage(now, self.1.id, &self.1.app, Stage::Idle));
+        self.0.admission.with(|it, now| {
+            it.handle_stage(now, self.1.id, &self.1.app, Stage::Idle);
+            it.lodging.handle_gone(now, self.1.id);
+        });
     }
 }
 
@@ -338,6 +341,15 @@ impl Driver {
             Action::Stage(stage) => ports.admission.with(|it, now| {
                 it.handle_stage(now, self.id.program, &self.spec.app, stage);
             }),
+            Action::Asleep(bytes) => ports.admission.with(|it, now| {
+                it.handle_asleep(now, self.id.program, &self.spec.app, bytes);
+            }),
+            Action::Claim(claimant) => {
+                if ports.admission.with(|it, now| it.lodging.claim(now, self.id.program, claimant))
+                {
+                    self.incarnation.handle_lodged();
+                }
+            }
             Action::LeaveInTurn => {
                 ports.admission.with(|it, now| it.handle_departure(now, &self.spec.app, self.id));
             }
@@ -366,7 +378,11 @@ impl Driver {
             Action::Secure(tip) => self.captures.secure(tip, jobs),
             Action::ReadBack(top, stored) => self.captures.read_back(top, stored, jobs),
 
-            Action::Successor(action) => self.upgrades.perform(action, jobs),
+            Action::Successor(action) => {
+                let bytes = self.incarnation.usage().memory_bytes;
+                ports.admission.with(|it, now| it.lodging.expect(now, self.id.program, bytes));
+                self.upgrades.perform(action, jobs);
+            }
         }
     }
 

@@ -4,7 +4,8 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use driftwood_protocol::{Spec, control};
+use driftwood_protocol::Spec;
+use driftwood_protocol::control::{self, Occasion};
 use futures::FutureExt;
 use tokio::time::{Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,7 +15,7 @@ use super::Ports;
 use crate::incarnation::action::Source;
 use crate::mail::News;
 use crate::progress::{PROBE_EVERY, Watch};
-use crate::restore::{Preparation, Replica, RestoreError};
+use crate::restore::{Preparation, Replica, RestoreError, reserving};
 
 pub struct Restores {
     id: control::Incarnation,
@@ -50,7 +51,13 @@ impl Restores {
             let restored = match source {
                 Source::Sleep(checkpoint, draft) => restorer.wake(&spec, checkpoint, draft).await,
                 Source::Lineage { lineage, use_drafts, alternative, damaged } => {
+                    // A move's users wait by now, so it takes its place in the line.
+                    let failure = preparation
+                        .as_ref()
+                        .map(|it| it.occasion)
+                        .filter(|it| *it == Occasion::Failure);
                     let rebuild = restorer.take_over(&spec, &lineage, use_drafts, preparation);
+                    let rebuild = reserving(failure, rebuild);
                     let program = spec.id;
                     tokio::select! {
                         biased;

@@ -44,6 +44,11 @@ impl Entry {
         self.worker.is_some() || self.leave.is_some()
     }
 
+    /// Whether no turn is under way, or waits.
+    pub fn is_idle(&self) -> bool {
+        self.stage == Stage::Idle
+    }
+
     pub fn has_waiting_requests(&self) -> bool {
         !self.anchors.is_empty() || self.has_unheard_request
     }

@@ -15,6 +15,7 @@ mod attaching;
 mod ending;
 mod entry;
 mod events;
+mod lodging;
 mod long_sleep;
 mod permit;
 mod releasing;
@@ -46,6 +47,7 @@ use super::core_wait::{CoreWait, Waits};
 use super::limits::CheckpointLimits;
 use super::policy::{Conditions, Guest};
 use super::rate_limiter::RateLimiter;
+use crate::admission::{Claimant, Rest};
 use crate::holder::Standing;
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Query, Urgency};
@@ -102,6 +104,8 @@ pub struct Usage {
     pub is_stuck: bool,
     /// Whether it has computed for long while a user waits.
     pub is_hung: bool,
+    /// Set while nothing but the time keeps it from sleeping.
+    pub rest: Option<Rest>,
     /// The rest count up from the start.
     pub busy: Duration,
     pub events: u64,
@@ -142,6 +146,8 @@ pub struct Incarnation {
     release: Option<Release>,
     limiter: RateLimiter,
     entry: Entry,
+    /// Who waits for its wake, while that waits for memory.
+    claimant: Option<Claimant>,
     /// Operators' questions that have no answer yet, oldest first.
     queries: VecDeque<(u64, Query)>,
     usage: Usage,
@@ -183,6 +189,7 @@ impl Incarnation {
             release: None,
             limiter: RateLimiter::default(),
             entry: Entry::default(),
+            claimant: None,
             queries: VecDeque::new(),
             usage: Usage::default(),
             has_written: false,
@@ -282,7 +289,7 @@ impl Incarnation {
                     .deadline(self.booted_at, &self.permit.hold)
                     .is_some_and(|at| at <= now) =>
             {
-                return self.wake();
+                return self.wake_for(Claimant::Nobody);
             }
             State::Asleep(_) => {
                 let (around, chunks) = (self.around, self.usage.chunks);
@@ -327,7 +334,7 @@ impl Incarnation {
     pub fn usage(&self) -> Usage {
         let is_stuck = matches!(&self.state, State::Live(live) if live.core_wait.is_stuck());
         let is_hung = matches!(&self.state, State::Live(live) if live.computation.is_hung());
-        Usage { is_stuck, is_hung, ..self.usage }
+        Usage { is_stuck, is_hung, rest: self.rest(), ..self.usage }
     }
 
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
@@ -347,6 +354,8 @@ impl Incarnation {
             }
             Mail::Waiting(anchor, waits) => self.handle_anchor_waiting(anchor, waits),
             Mail::LetIn => self.entry.handle_let_in(now),
+            Mail::Lodged => self.handle_lodged(),
+            Mail::Sleep(rest) => self.handle_short_memory(rest),
             Mail::Limited(is_limited) => self.handle_limited(is_limited),
             Mail::Precedence(precedence) => self.handle_precedence(precedence),
             Mail::Permit(permit) => self.handle_permit(permit),
@@ -508,7 +517,7 @@ impl Incarnation {
         let Some(checkpointer) = self.checkpointer.as_mut().filter(|_| !is_ending) else { return };
         step(checkpointer, &mut self.actions);
         if checkpointer.needs_worker() {
-            self.wake();
+            self.wake_for(Claimant::Nobody);
         }
     }
 

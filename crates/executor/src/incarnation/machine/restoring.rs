@@ -9,7 +9,8 @@ use driftwood_runtime::Sleeper;
 use driftwood_worker::{Activity, Command};
 
 use super::{Agreeing, Incarnation, Live, Origin, State};
-use crate::incarnation::action::{Action, End, Source};
+use crate::admission::Claimant;
+use crate::incarnation::action::{Action, End};
 use crate::incarnation::asleep::Asleep;
 use crate::incarnation::attempts::Attempts;
 use crate::incarnation::checkpointer::Checkpointer;
@@ -46,6 +47,7 @@ impl Incarnation {
             stopped_at,
             recovery,
             sleeper,
+            sleeper_bytes,
             is_fresh_fork,
             has_forwarded_chunks,
             last_live,
@@ -70,6 +72,7 @@ impl Incarnation {
         }
         let origin = match (origin, sleeper) {
             (Origin::Assignment(attempts), Some(sleeper)) => {
+                self.actions.push_back(Action::Asleep(sleeper_bytes));
                 return self.adopt(now, sleeper, stopped_at, attempts);
             }
             (origin, _) => origin,
@@ -182,14 +185,15 @@ impl Incarnation {
         }
         self.contacts.handle_adoption(&sleeper);
         let asleep = Asleep::new(sleeper, shift, Some(attempts));
-        let is_needed = self.is_needed(&asleep)
+        let claimant = if self.is_needed(&asleep) { Claimant::Peer } else { Claimant::Nobody };
+        let is_needed = claimant == Claimant::Peer
             || self.wake_at(&asleep).is_some_and(|at| at <= now)
             || self.checkpointer.as_ref().is_some_and(|it| it.needs_worker())
             || self.upgrade.is_some();
         self.arrive();
         if is_needed {
             self.state = State::Asleep(asleep);
-            self.wake();
+            self.wake_for(claimant);
         } else {
             self.fall_asleep(asleep);
             self.resume_stop(now);
@@ -243,6 +247,7 @@ impl Incarnation {
             if self.is_needed(&asleep) || self.entry.keeps_awake() {
                 self.checkpointing(|it, _| it.stay_awake(now));
             } else {
+                self.actions.push_back(Action::Asleep(self.usage.memory_bytes));
                 self.drop_worker();
                 self.fall_asleep(asleep);
             }
@@ -257,16 +262,13 @@ impl Incarnation {
         self.repeat_queries();
     }
 
-    pub(super) fn wake(&mut self) {
+    pub(super) fn leave_sleep(&mut self) {
         let State::Asleep(asleep) = &mut self.state else { return };
         for anchor in asleep.sleeper.anchors().chain(asleep.unanswered()) {
             self.contacts.activate(anchor);
         }
         self.contacts.handle_wake(&asleep.sleeper);
         self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
-        let source =
-            Source::Sleep(self.checkpointer().checkpoint().clone(), self.checkpointer().draft());
-        self.actions.push_back(Action::Restore(source));
         self.announce_absence();
     }
 

@@ -122,7 +122,7 @@ impl Incarnation {
                 false_start: None,
                 is_store_down: false,
             }));
-            self.wake();
+            self.wake_for(crate::admission::Claimant::Nobody);
             self.begin_upgrade();
         }
     }
