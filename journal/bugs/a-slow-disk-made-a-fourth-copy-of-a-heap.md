@@ -22,5 +22,17 @@ We considered one turn for the whole executor, which brings the hung upload back
 
 **Tests.** `an_audit_waits_for_the_upload_of_its_own_program_only_and_not_for_ever` and `files_are_not_merged_while_an_upload_holds_the_heap_and_drafts_still_reach_the_disk`. The test that failed is unchanged.
 
-**Cost, and what is left.** Such a program's checkpoint can wait for its audit, and its next draft for a merge that waits. An upload that users wait for takes no turn.
-A turn lapses after 30 s, because an upload waits out a whole outage of the store, in which files must still be merged. So in a long outage a fourth copy is still possible.
+**Cost.** Such a program's checkpoint can wait for its audit, and its next draft for a merge that waits. An upload that users wait for takes no turn.
+
+## In a long outage
+
+At first every turn lapsed after 30 s, because an upload waits out a whole outage of the store, in which files must still be merged. The upload kept its copy, so a fourth was still possible.
+
+**Fix.** An upload's turn no longer lapses. Once it has lasted 30 s and another is wanted, the upload drops its copy, and makes it again afterwards. Each time it may keep it for twice as long, so that a slow store gets it in the end, but for two minutes at most while the store is down.
+The chain may have been merged meanwhile, and the abandoned write may yet land. So each try has a tag of its own, with the same count of rewrites, and the one that is not saved is deleted as any superseded layer is.
+
+Spilling the copy to the disk would have kept its name, but needs room and encryption there just when the disk fills with drafts.
+
+**Test.** `an_upload_that_waits_out_an_outage_lets_its_copy_go_before_another_is_made`. The doubling for a store that is only slow has none.
+
+**Cost.** Such an upload may be merged and sent up to twice over, and in an outage a merge of that program's files can wait for two minutes. A merge or an audit that itself holds its copy for over 30 s still loses its turn, since a merge may be waiting for a repair that needs the audit.

@@ -4,35 +4,76 @@
 //! With the guest and its next draft, that is more than [its room](driftwood_protocol::control::Memory::room_bytes) allows for.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use driftwood_protocol::ProgramId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::sync::CancellationToken;
 
-/// An upload may wait out a whole outage, in which files must still be merged, and a repair may need the audit.
+/// A merge may wait for a layer's repair, which needs the audit, and has no copy yet. So a turn lapses after this
+/// long. An upload may wait out a whole outage with its copy, so its turn is [recalled](Turn::until_recalled) instead.
 pub const TURN_MAX: Duration = Duration::from_secs(30);
 
-/// Each program's turn, and when that lapses.
+/// Each program's turn.
 #[derive(Default)]
-pub struct HugeCopies(Mutex<BTreeMap<ProgramId, (CancellationToken, Instant)>>);
+pub struct HugeCopies(Mutex<BTreeMap<ProgramId, Arc<Taken>>>);
+
+struct Taken {
+    began_at: Instant,
+    ended: CancellationToken,
+    wanted: CancellationToken,
+    may_lapse: AtomicBool,
+}
+
+/// It ends when it is dropped.
+pub struct Turn(Arc<Taken>);
 
 impl HugeCopies {
-    /// Waits until `program` may have another copy, which it has until the result is dropped.
-    pub async fn turn(&self, program: ProgramId) -> DropGuard {
+    /// Waits until `program` may have another copy.
+    pub async fn turn(&self, program: ProgramId) -> Turn {
         loop {
-            let (ended, lapses_at) = {
+            let taken = {
                 let (mut turns, now) = (self.0.lock(), Instant::now());
-                turns.retain(|_, (ended, lapses_at)| !ended.is_cancelled() && now < *lapses_at);
+                turns.retain(|_, it| {
+                    !it.ended.is_cancelled() && it.lapses_at().is_none_or(|at| now < at)
+                });
                 let Some(taken) = turns.get(&program) else {
-                    let ended = CancellationToken::new();
-                    turns.insert(program, (ended.clone(), now + TURN_MAX));
-                    return ended.drop_guard();
+                    let ((ended, wanted), may_lapse) = (Default::default(), true.into());
+                    let taken = Arc::new(Taken { began_at: now, ended, wanted, may_lapse });
+                    turns.insert(program, taken.clone());
+                    return Turn(taken);
                 };
                 taken.clone()
             };
-            _ = timeout_at(lapses_at, ended.cancelled()).await;
+            taken.wanted.cancel();
+            match taken.lapses_at() {
+                Some(at) => _ = timeout_at(at, taken.ended.cancelled()).await,
+                None => taken.ended.cancelled().await,
+            }
         }
+    }
+}
+
+impl Taken {
+    fn lapses_at(&self) -> Option<Instant> {
+        self.may_lapse.load(Ordering::Relaxed).then(|| self.began_at + TURN_MAX)
+    }
+}
+
+impl Turn {
+    /// Keeps the turn from lapsing. Returns once it has `lasted` and another is wanted, when the copy must go.
+    pub async fn until_recalled(&self, lasted: Duration) {
+        self.0.may_lapse.store(false, Ordering::Relaxed);
+        sleep_until(self.0.began_at + lasted).await;
+        self.0.wanted.cancelled().await;
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.0.ended.cancel();
     }
 }

@@ -14,10 +14,9 @@ use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::Memory;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
-use tokio_util::sync::DropGuard;
 
 use crate::guest_queue::GuestQueue;
-use crate::huge_copies::HugeCopies;
+use crate::huge_copies::{HugeCopies, Turn};
 use crate::platform::Platform;
 
 /// A layer of more than this is scheduled as a whole heap.
@@ -245,7 +244,7 @@ impl Scheduler {
     }
 
     /// Waits until `program` may have so many `bytes` in memory beside its drafts. See [`HugeCopies`].
-    pub async fn room_for(&self, program: ProgramId, bytes: u64) -> Option<DropGuard> {
+    pub async fn room_for(&self, program: ProgramId, bytes: u64) -> Option<Turn> {
         if self.is_huge(bytes) { Some(self.huge_copies.turn(program).await) } else { None }
     }
 

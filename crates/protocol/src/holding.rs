@@ -44,6 +44,12 @@ impl Tag {
         u32::try_from(self.0 & Self::CAPTURER_MASK).expect("it has 24 bits")
     }
 
+    /// The tag for a later try at storing the same layer. It is no rewrite, so whichever is not saved is deleted.
+    #[must_use]
+    pub fn for_attempt(self, number: u64) -> Self {
+        Self(self.0 ^ (number & Self::CAPTURER_MASK) << 24)
+    }
+
     /// The tag for another layer that ends in the same capture. It sorts after this one.
     #[must_use]
     pub fn rewritten(self, random: u64) -> Self {

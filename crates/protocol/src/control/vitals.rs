@@ -159,7 +159,6 @@ impl Memory {
 
     /// The most that one guest's memory and tables may take. A guest that has rewritten them all is
     /// there three times while it is saved: as itself, and as what each step reads and what it writes.
-    /// An upload that takes over 30 s may add a fourth.
     /// The steps take turns unless there is memory to [spare](Self::can_spare).
     pub fn room_bytes(self) -> u64 {
         self.capacity_bytes / 4

@@ -3,10 +3,11 @@ use std::time::Duration;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Memory;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::rig::{Cluster, MIB, Node, Owner, PROGRAM, until};
 use crate::huge_copies::TURN_MAX;
+use crate::scheduler::Work;
 
 const HEAP: usize = 9 * MIB;
 const SECOND: Duration = Duration::from_secs(1);
@@ -64,4 +65,33 @@ async fn files_are_not_merged_while_an_upload_holds_the_heap_and_drafts_still_re
     assert!(written() > before, "no draft was written");
     assert_eq!(parts(&owner), 6, "a merge was in memory beside the upload");
     until(|| parts(&owner) < 6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_waits_out_an_outage_lets_its_copy_go_before_another_is_made() {
+    let cluster = Cluster::new();
+    let [node] = cluster.nodes().await;
+    let owner = saved(&node, PROGRAM).await;
+    cluster.objects.config_mut(|it| it.wait_put_per_call = Duration::from_hours(1));
+    let outage_ends_at = Instant::now() + 10 * TURN_MAX;
+    let (holders, id, top) = (node.holders.clone(), owner.id, owner.tip.unwrap());
+    holders.begin_upload(id, top);
+    let stored = tokio::spawn(async move { holders.store(id, Vec::new(), top, false).await });
+    let scheduler = &node.holders.layers.scheduler;
+    let others = async {
+        loop {
+            sleep(2 * SECOND).await;
+            let _turn = scheduler.room_for(PROGRAM, HEAP as u64).await;
+            assert_eq!(scheduler.running(Work::Upload), 0, "a copy was made beside the upload's");
+            if Instant::now() >= outage_ends_at {
+                cluster.objects.config_mut(|it| it.wait_put_per_call = Duration::ZERO);
+            }
+        }
+    };
+    let layers = tokio::select! {
+        stored = timeout(Duration::from_hours(1), stored) => stored.unwrap().unwrap().unwrap(),
+        never = others => never,
+    };
+    assert_eq!(layers[0].moment(), top);
+    node.holders.layers.auditor.read_stored(&Object::Layer(PROGRAM, layers[0])).await.unwrap();
 }
