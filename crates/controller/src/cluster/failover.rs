@@ -145,7 +145,7 @@ impl Cluster {
     /// One that has not failed, but whose programs would be better off if it had.
     fn slow_executor(&self) -> Option<Boot> {
         let mut slow = self.fleet.executors().values().filter(|it| {
-            self.detector.is_slow(it.boot)
+            (self.detector.is_slow(it.boot) || slowness::keeps_turns_waiting(it, &self.fleet))
                 && !matches!(self.detector.verdict(it.boot), Verdict::Failed(_))
         });
         Some(

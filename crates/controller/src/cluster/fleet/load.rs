@@ -184,6 +184,11 @@ impl LoadHistory {
         LOST_PERCENT_BANDS.iter().filter(is_reached).count().max(self.loses_time().into())
     }
 
+    /// Of its time, in the last seconds.
+    pub fn loses_a_fifth(&self) -> bool {
+        self.lost_lately >= 20.0
+    }
+
     /// Whether it is in the worst of those.
     pub fn is_very_slow(&self) -> bool {
         self.slowness() == LOST_PERCENT_BANDS.len()

@@ -7,10 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use driftwood_protocol::control::Vitals;
+use driftwood_protocol::pressure::Shortage;
+
 use super::shedding::SHED_FOR_CPU_AT_MOST_EVERY;
 use crate::cluster::fleet::{Activity, Executor, FULL_PERCENT, Fitness, Fleet, Program};
 use crate::view::Ending;
 
+/// Moves have had two rounds by then, and a failover still ends long before a stall may.
+const TURNS_WAIT_MAX: Duration = Duration::from_secs(10);
 const AVOIDED_FOR_MIN: Duration = Duration::from_mins(10);
 const AVOIDED_FOR_MAX: Duration = Duration::from_hours(24);
 
@@ -47,6 +52,18 @@ impl SlowMachines {
     pub fn is_avoided(&self, name: &str, now: Duration) -> bool {
         self.0.get(name).is_some_and(|(at, period)| now < *at + *period)
     }
+}
+
+/// Whether its machine loses time, and moves have not kept its turns from waiting for long, while most others' do not
+/// wait. The executor times that wait, so a new leader loses no evidence.
+pub fn keeps_turns_waiting(it: &Executor, fleet: &Fleet) -> bool {
+    let Vitals { queue, pressure, .. } = &it.vitals;
+    let calm =
+        fleet.executors().values().filter(|it| it.is_eligible() && it.vitals.queue.turns == 0);
+    Duration::from_millis(queue.longest_wait_ms) >= TURNS_WAIT_MAX
+        && pressure.shortage.is_none_or(|it| it == Shortage::Cores)
+        && it.history.loses_a_fifth()
+        && calm.count() * 2 >= fleet.executors().len()
 }
 
 pub fn is_worth_a_failover(

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::control::{Memory, millis};
+use driftwood_protocol::pressure::Queue;
 
 use super::world::*;
 use crate::cluster::{Command, TICK};
@@ -22,6 +23,30 @@ fn an_executor_with_a_quarter_of_its_time_is_sealed_and_one_with_three_quarters_
     world.pass(SOON);
     assert_eq!(evictions(&world), 1);
     assert!((0..20).all(|index| world.owner(&format!("p{index}")) != "e0"));
+}
+
+#[test]
+fn an_executor_that_loses_time_is_sealed_once_only_its_turns_wait_long_and_a_new_leader_knows_that()
+{
+    let waiting = |longest_wait_ms| Queue { turns: 40, longest_wait_ms };
+    for (paused_percent, waited_ms, shortage, do_all_wait, is_evicted) in [
+        (35, 11_000, None, false, true),
+        (35, 5_000, None, false, false),
+        (10, 11_000, None, false, false),
+        (35, 11_000, Some(Shortage::Memory), false, false),
+        (35, 11_000, None, true, false),
+    ] {
+        let mut world = World::with_programs(4, 4, 20);
+        world.elect();
+        for it in world.nodes.values_mut().filter(|_| do_all_wait) {
+            it.vitals.queue = waiting(waited_ms);
+        }
+        let slow = world.node("e0");
+        (slow.paused_percent, slow.vitals.queue) = (paused_percent, waiting(waited_ms));
+        slow.vitals.pressure.shortage = shortage;
+        world.pass(secs(3));
+        assert_eq!(evictions(&world), usize::from(is_evicted));
+    }
 }
 
 #[test]
