@@ -13,4 +13,18 @@ The same review read that a replica which had won a race in a failover was doubt
 
 **Tests.** `hundreds_of_programs_that_fit_nowhere_keep_no_small_one_waiting`, `restores_that_wait_for_the_store_hold_up_no_program_whose_files_are_at_hand` and `a_rival_that_is_no_standby_gets_the_victim_that_it_has_won`.
 
-**Cost.** A program that has gone to the back stays behind sleepers when room comes, even if a user waits for it.
+## Sent back for good
+
+A second review read that a program which had gone to the back stayed behind every sleeper, even if a user waited for it. Being asked for now ranks first, so such a program goes only to the back of those that are asked for. By itself, that would let hundreds of them that fit nowhere take every turn again. So while the head of the line has been sent back, and the tick has passed over eight programs, the turn goes to the first that nobody has asked for.
+
+**Test.** `a_program_that_was_sent_back_goes_first_if_it_is_asked_for`.
+
+**Cost.** Among many programs that are asked for and fit nowhere, one that does fit can see a sleeper go first for every eight of them.
+
+## Asked for, for good
+
+In that review, users waited 82 to 109 s after a shortage of memory, much of it beside executors with room. A build from before anything was sent back did so too, so this is not the cure. The cure was [to stop nothing for memory](waking-sleepers-overfilled-memory.md).
+
+Nearly all programs there counted as asked for, since the mark stayed when the user had gone. It now lapses 10 s after an anchor last asked. An anchor still asks for a request whose sender has closed its side, because it cannot tell that from one who waits for the answer.
+
+**Test.** `programs_whose_users_have_gone_no_longer_go_before_one_whose_user_waits`.

@@ -18,6 +18,8 @@ use super::policies::recovery;
 
 /// This bounds one step's work. Their commit brings on the next.
 const SERVED_AT_ONCE_MAX: usize = 256;
+/// An anchor asks in every inquiry period while it has peers, so after this long they have gone.
+const ASKING_LASTS: Duration = Duration::from_secs(10);
 
 impl Cluster {
     /// Finds an owner for a program that has none, now or as soon as there is one.
@@ -55,6 +57,11 @@ impl Cluster {
         for _ in 0..SERVED_AT_ONCE_MAX {
             let next = self.policies.recovery.next_in_line(&self.fleet, self.now);
             let Some(id) = next.filter(|_| !self.awaits_arrivals()) else { return };
+            let asked_for_at = self.fleet.program(id).and_then(|it| it.waiting.asked_for_at);
+            if asked_for_at.is_some_and(|at| self.since(at) >= ASKING_LASTS) {
+                self.fleet.change(id, |it| it.waiting.asked_for_at = None);
+                continue;
+            }
             let avoid = self.fleet.program(id).and_then(Program::failed_on);
             if self.may_be_placed(id) && !self.assign(id, avoid) {
                 self.policies.recovery.handle_passed_over();
@@ -66,9 +73,12 @@ impl Cluster {
 
     /// Peers wait for the program.
     pub(super) fn move_up_in_line(&mut self, id: ProgramId) {
-        let is_news = |it: &Program| it.needs_owner_at.is_some() && !it.waiting.is_asked_for;
+        let is_news = |it: &Program| {
+            let is_stale = |at| self.since(at) >= ASKING_LASTS / 2;
+            it.needs_owner_at.is_some() && it.waiting.asked_for_at.is_none_or(is_stale)
+        };
         if self.fleet.programs().get(&id).is_some_and(is_news) {
-            self.fleet.change(id, |it| it.waiting.is_asked_for = true);
+            self.fleet.change(id, |it| it.waiting.asked_for_at = Some(self.now));
         }
     }
 

@@ -13,6 +13,7 @@ use super::{Activity, Executor, Fleet, Program};
 /// A former owner, and two standbys.
 const FILES_ON_MAX: usize = 3;
 /// After so many turns in vain a program goes to the back, or a hundred that fit nowhere would take all turns.
+/// One that is asked for still stays ahead of those that are not.
 const TURNS_IN_PLACE: u32 = 3;
 
 /// What decides when and where a program is restored next. It is forgotten once the program is live.
@@ -20,8 +21,8 @@ const TURNS_IN_PLACE: u32 = 3;
 pub struct Waiting {
     /// This counts only while it needs an owner.
     pub is_in_line: bool,
-    /// Whether an anchor has said that peers wait for it.
-    pub is_asked_for: bool,
+    /// About when an anchor last said that peers wait for it, unless they have gone since.
+    pub asked_for_at: Option<Duration>,
     /// The memory that it took, as far as this leader knows. A sleeper takes none.
     bytes: Option<u64>,
     was_asleep: bool,
@@ -44,10 +45,16 @@ impl Waiting {
 /// Fields are compared in order, and less goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// When it was sent to the back, whether nobody has asked for it, and whether it was asleep.
-    pub urgency: (Option<Duration>, bool, bool),
+    /// Whether nobody has asked for it, when it was sent to the back, and whether it was asleep.
+    pub urgency: (bool, Option<Duration>, bool),
     /// Restores that are under way together on one executor share their reading of a log.
     log: Option<Boot>,
+}
+
+impl Rank {
+    pub fn was_sent_back(&self) -> bool {
+        self.urgency.1.is_some()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,14 +65,14 @@ pub struct PlaceInLine {
 
 impl Program {
     pub fn place_in_line(&self) -> Option<PlaceInLine> {
-        let Waiting { is_in_line, is_asked_for, was_asleep, files_on, .. } = self.waiting;
+        let Waiting { is_in_line, asked_for_at, was_asleep, files_on, .. } = self.waiting;
         // A stop may cease to need an owner at any moment, so it is looked at in every tick.
         (is_in_line && self.needs_owner_at.is_some() && !self.record.stopping).then(|| {
             let log = self.record.history.latest.spans.last().map(|it| it.log);
             let (count, at) = self.waiting.passed_over;
             let sent_back_at = (count >= TURNS_IN_PLACE).then_some(at);
             PlaceInLine {
-                rank: Rank { urgency: (sent_back_at, !is_asked_for, was_asleep), log },
+                rank: Rank { urgency: (asked_for_at.is_none(), sent_back_at, was_asleep), log },
                 files_on,
             }
         })
@@ -102,6 +109,12 @@ impl Fleet {
     /// The programs that wait for room, the most urgent first.
     pub fn line(&self) -> &BTreeSet<(Rank, ProgramId)> {
         &self.indexes.line
+    }
+
+    /// The first in line that nobody has asked for.
+    pub fn first_unasked_in_line(&self) -> Option<&(Rank, ProgramId)> {
+        let least = Rank { urgency: (true, None, false), log: None };
+        self.line().range((least, ProgramId(0))..).next()
     }
 
     /// The other programs that need an owner.

@@ -65,7 +65,10 @@ impl Recovery {
     /// Whose turn it is, if some executor has room. Of those that are equally urgent, one goes first whose files
     /// such an executor has.
     pub fn next_in_line(&self, fleet: &Fleet, now: Duration) -> Option<ProgramId> {
-        let &(rank, first) = fleet.line().first()?;
+        let head = fleet.line().first()?;
+        // Those that are asked for and fit nowhere leave half of a tick's turns to the rest.
+        let yields = head.0.was_sent_back() && self.passed_over >= PASSED_OVER_PER_TICK_MAX / 2;
+        let &(rank, first) = fleet.first_unasked_in_line().filter(|_| yields).unwrap_or(head);
         let able = fleet.executors().values().filter(|it| it.has_memory_to_restore(0));
         let class = |it: &Executor| it.fitness().max(Fitness::Overloaded);
         let fittest = able.clone().map(class).min().filter(|it| *it <= Fitness::Draining)?;

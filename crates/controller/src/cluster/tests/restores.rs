@@ -150,6 +150,17 @@ fn a_new_leader_gives_no_more_to_an_executor_that_has_its_share_of_restores() {
 }
 
 #[test]
+fn programs_with_no_checkpoint_are_reserved_for_by_what_their_owners_measured() {
+    let mut world = World::with_programs(3, 3, 150);
+    let mut cores = Cores::new(TICK);
+    cores.pass(&mut world, secs(2));
+    world.lose_all_executors();
+    world.boot_slow("e0");
+    cores.pass(&mut world, secs(10));
+    assert!((80..95).contains(&cores.fullest_percent), "{}", cores.fullest_percent);
+}
+
+#[test]
 fn programs_that_users_wait_for_are_restored_first() {
     let mut world = World::with_programs(3, 3, 60);
     world.lose_all_executors();
@@ -279,6 +290,41 @@ fn hundreds_of_programs_that_fit_nowhere_keep_no_small_one_waiting() {
     large.iter().for_each(|id| world.cluster.fleet.handle_too_large(*id, boot, 1, String::new()));
     world.pass(secs(5));
     assert_eq!(world.load("e0"), 8);
+}
+
+#[test]
+fn a_program_that_was_sent_back_goes_first_if_it_is_asked_for() {
+    let mut world = World::with_programs(3, 3, 60);
+    let id = world.incarnation("p59").program;
+    world.lose_all_executors();
+    for _ in 0..3 {
+        world.cluster.fleet.change(id, |it| it.waiting.handle_passed_over(secs(1)));
+    }
+    ask_for(&mut world, &[id]);
+    world.boot_slow("e0");
+    world.pass(secs(1));
+    let restores = world.restores_on("e0");
+    assert!(restores.len() < 60 && restores.iter().any(|it| it.program == id), "{restores:?}");
+}
+
+#[test]
+fn programs_whose_users_have_gone_no_longer_go_before_one_whose_user_waits() {
+    let mut world = World::with_programs(3, 3, 60);
+    let all = Vec::from_iter((0..60).map(|index| world.incarnation(&format!("p{index}")).program));
+    let last = *all
+        .iter()
+        .max_by_key(|it| world.cluster.fleet.program(**it).unwrap().record.owner())
+        .unwrap();
+    world.lose_all_executors();
+    ask_for(&mut world, &all);
+    for _ in 0..30 {
+        ask_for(&mut world, &[last]);
+        world.pass(secs(1));
+    }
+    world.boot_slow("e0");
+    world.pass(secs(1));
+    let restores = world.restores_on("e0");
+    assert!(restores.len() < 20 && restores.iter().any(|it| it.program == last), "{restores:?}");
 }
 
 #[test]
