@@ -103,6 +103,11 @@ impl Rollout {
         }
     }
 
+    /// It must do nothing to a program that it would not have done then, since it may long have seemed over.
+    pub fn is_of_level_4(&self) -> bool {
+        self.serial == FIRST_SERIAL
+    }
+
     pub fn is_canary(&self) -> bool {
         matches!(self.kind, RolloutKind::Canary { .. })
     }

@@ -205,7 +205,8 @@ impl<'a> Aim<'a> {
             && !self.target.app.has_code_of(&program.spec);
         match self.rollout.kind {
             RolloutKind::Rollback { rewinds: true, .. } if health == Health::Exited => {
-                let due = self.takes_code_back(program, true).filter(|_| !has_own_code);
+                let may_revive = !has_own_code && !self.rollout.is_of_level_4();
+                let due = self.takes_code_back(program, true).filter(|_| may_revive);
                 due.filter(|it| *it == Due::RewindUpgrade).unwrap_or(Due::Nothing)
             }
             _ if health == Health::Exited => Due::Nothing,

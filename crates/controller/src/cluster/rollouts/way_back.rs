@@ -13,6 +13,7 @@ use driftwood_protocol::refuge::OldCode;
 
 use super::due::Aim;
 use crate::cluster::fleet::Program;
+use crate::view::RolloutKind;
 
 #[derive(Clone, Copy)]
 pub enum WayBack<'p> {
@@ -88,6 +89,14 @@ impl Aim<'_> {
 
     /// A release that was rolled back before the last deploy is over. The operator has kept the state that it left.
     fn undoes(self, code: &OldCode) -> bool {
-        self.revisions.line(self.rollout.newest_revision).any(|it| it.number == code.revision)
+        match self.rollout.kind {
+            RolloutKind::Rollback { from, .. } if self.rollout.is_of_level_4() => {
+                code.revision == from && from > self.target.number
+            }
+            _ => self
+                .revisions
+                .line(self.rollout.newest_revision)
+                .any(|it| it.number == code.revision),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftwood_protocol::control::{Assignment, Order};
+use driftwood_protocol::control::{Assignment, Order, Outcome};
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Layer, ModuleHash};
 
@@ -10,8 +10,8 @@ use super::rollbacks::{KEEP_STATE, REWIND, after_bad_release, roll_back};
 use super::rollouts::busy;
 use super::world::*;
 use crate::cluster::{Command, Steer};
-use crate::records::App;
-use crate::view::{Hitch, ProgramState, Rewind, Rollback, Upgrade, UpgradeApp};
+use crate::records::{App, Key};
+use crate::view::{Hitch, ProgramState, Rewind, Rollback, RolloutKind, Upgrade, UpgradeApp};
 
 pub fn app(module: &str, more: &str) -> App {
     let manifest =
@@ -304,5 +304,28 @@ fn a_program_of_level_4_is_named_and_left_alone_if_revisions_on_both_sides_have_
         roll_back(&mut world, Rollback { to: Some(2), ..how }).unwrap();
         world.settled();
         assert_eq!([world.running("one"), world.stragglers(Hitch::Failed)], [["p0"]; 2]);
+    }
+}
+
+#[test]
+fn a_rollback_that_level_4_stored_does_nothing_that_it_would_not_have_done_then() {
+    for (from, expected) in [(1, 0), (2, 1)] {
+        let (mut world, _) = after_bad_release(2);
+        world.end("p1", Outcome::Exited(0));
+        roll_back(&mut world, KEEP_STATE).unwrap();
+        world.settled();
+        let mut revisions = world.cluster.apps.revisions("chat").unwrap().clone();
+        let rollout = revisions.rollouts_mut().next().unwrap();
+        (rollout.serial, rollout.kind) = (1, RolloutKind::Rollback { from, rewinds: true });
+        // Level 4 had no overrides.
+        for name in ["p0", "p1"] {
+            let id = world.incarnation(name).program;
+            world.cluster.fleet.change(id, |it| it.record.overrides = Default::default());
+            world.cluster.unsaved.urgently(Key::Program(id));
+        }
+        world.cluster.set_revisions("chat", Some(revisions));
+        world.pass(secs(1));
+        world.elect();
+        assert_eq!((world.settled().rewound, world.state("p1")), (expected, ProgramState::Exited));
     }
 }
