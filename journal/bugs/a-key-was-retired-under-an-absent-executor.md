@@ -13,6 +13,6 @@ It reads only the last bytes of each object, so it does not prove the store's co
 | Read every object whole in a census | That is 4 TB through the leader at full size. |
 | Wait only while some program has no living holder | The leader knows that for long sleepers, but not for a sleeper whose new owner is still downloading it. |
 
-**Test.** `no_key_is_retired_while_an_executor_is_down_whose_files_may_need_it`. We also cut holders off for 55 s amid rotations, in 120 seeds. Only one retired a key in that time, and none failed, so that scenario was not kept.
+**Test.** `no_key_is_retired_while_an_executor_is_down_whose_files_may_need_it`, which was not run without the fix. We also cut holders off for 55 s amid rotations, in 120 seeds. Only one retired a key in that time, and none failed, so that scenario was not kept.
 
 **Cost.** After an executor is lost, a retirement waits for `driftwood forget`, or until the leader drops that boot's record, which takes at least 15 minutes. By then its programs have been copied again, wherever there is room.

@@ -43,10 +43,12 @@ An independent review proposed to keep the worker frozen until the heir is live.
 | Reason | What became of it |
 |---|---|
 | A slow journal is a reason to leave | No release ends without a sync anyway, so the limit never let a program leave sooner. It only dropped the worker sooner. The sync is now awaited while the program runs on. |
-| An executor without the metadata store is emptied, and can read no log | It needs no lookup for its own. Its writer has made the chain and the open ledgers, and now leaves them where readers look first (`Recent::put_own`). |
+| An executor without the metadata store is emptied, and can read no log | It needs no lookup for its own. Its writer has made the chain and its last ledgers, and now leaves them where readers look first (`Recent::put_own`). |
+
+Our first version remembered a ledger only while it was written. In one of 14 seeds with an executor cut off from the metadata, a program then stayed there for the whole 40 s, since its log had gone on to its spare and the chain still named the first as open. To remember the ledger was not enough: a read that finds an open ledger short asks the catalog again. So the writer's copy of the chain also has the ledgers that it has finished and could not record.
 
 So the limit and the outcome `Unknown` are gone. Whatever cannot be read within the 5 s that any proof has calls the release off, and the leader tries again.
 
-**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release` now also has a journal that takes 1 s or 10 s, and a damaged header. The case of 1 s is the former expected failure. `a_slow_journal_only_delays_a_release` and `a_writers_process_reads_its_open_ledger_without_the_catalog` were not run without the change.
+**Tests.** `a_program_outlives_damage_to_the_entries_just_before_its_release` now also has a journal that takes 1 s or 10 s, and a damaged header. The case of 1 s is the former expected failure, and the others were not run without the change. `a_writers_process_reads_its_last_ledgers_without_the_catalog` failed with the first version. For the second we counted refusals in 40 seeds: 13 had some before, and none has now. `a_writers_process_reads_on_into_its_spare_with_no_lookup_while_the_metadata_is_down` guards that, and was not run without it. `a_slow_journal_only_delays_a_release` guards what already held.
 
 **Cost.** A program that is shed keeps its memory until the journal answers. If an entry cannot be read during the halt, users wait for those 5 s, as they did for a damaged one. A ledger whose header is damaged on every node keeps its programs where they are until their next checkpoints.

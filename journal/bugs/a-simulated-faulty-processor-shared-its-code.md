@@ -12,4 +12,4 @@ A real executor stores again what it has read and verified, so a faulty processo
 **The fix.** The wrong code is now put in where a worker's code is loaded (`Processor` in `simulation/src/cluster/workers.rs`). The executor itself never holds it, so it cannot pass it on, and the store no longer mixes keys up.
 The first plan was for the store to keep the sound code when the faulty executor writes. That needs the new key in the store, and would have left a second flaw: the processor healed whenever its executor compiled the module itself. No excuse of the checker has changed.
 
-**Tests.** Seed 9030250 of the build before showed it again, and passes now. Seeds 0 to 399 pass, with 17 programs that diverge on a faulty processor, and `without_the_divergence_check_a_faulty_processor_forks_a_program` shows that the fault still bites.
+**Tests.** Seed 9030250, which has a faulty processor, had seemed to show it again. It passes now, but we did not play it on the build before. Seeds 0 to 399 pass, with 17 programs that diverge on a faulty processor, and `without_the_divergence_check_a_faulty_processor_forks_a_program` shows that the fault still bites.

@@ -15,7 +15,7 @@
 | Doubt every `GET` for the rest of the turn | A turn that a timer began can end between the redirect and its `GET`. |
 | Forget a path once it has been read | Another task's read could use it up. |
 
-**Tests.** `a_read_that_follows_the_redirect_of_a_change_is_never_called_not_sent`, and `a_location_matches_the_path_that_a_library_makes_of_it`. The review's script failed before the fix.
+**Tests.** `a_read_that_follows_the_redirect_of_a_change_is_never_called_not_sent`, and `a_location_matches_the_path_that_a_library_makes_of_it`. They were not run without the fix. The review's script failed before it, and holds now in both of its forms.
 
 **Cost.** An unrelated read of the same path, at any server, gets a 424 where it got a 403 or a 502, until 512 other redirects or SDKs' calls have followed. A redirect's request is parsed once more. The state has a new variant of `CallName`.
 

@@ -1,5 +1,6 @@
 //! The handle on a cluster. Each of its larger operations has a file of its own.
 
+use std::collections::VecDeque;
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,8 @@ pub struct Client {
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
+    /// Those of the ledgers that it has last created, which it reads without the catalog.
+    pub(crate) own_sources: Arc<Mutex<VecDeque<Arc<Source>>>>,
     pub(crate) premises: Arc<Recent<LedgerId, Premises>>,
     pub(crate) scrubs: Arc<Mutex<Schedule>>,
     pub(crate) check: Option<Check>,
@@ -56,6 +59,7 @@ impl Client {
             bookies,
             hedging,
             sources,
+            own_sources: Arc::default(),
             premises,
             scrubs,
             check,

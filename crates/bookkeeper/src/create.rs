@@ -11,10 +11,13 @@ use crate::connection::Connection;
 use crate::proto::acks_of;
 use crate::proto::ensemble::Survey;
 use crate::proto::ledger::{CopyState, Ledger};
+use crate::read::Source;
 use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
 
 /// Once enough bookies have answered to go on, how long the better ones may still take.
 const GRACE: Duration = Duration::from_millis(200);
+/// A log's spare, its present ledger, and those that it may have finished just before the catalog went out of reach.
+const OWN_SOURCES_MAX: usize = 4;
 
 /// The bookies chosen for a ledger, each with a connection if it answered.
 type Ensemble = Vec<(Address, Option<Connection>)>;
@@ -41,6 +44,10 @@ impl Client {
         }
         let ledger = Ledger::new(label, members, &copy_states);
         let version = self.publish(id, &ledger).await?;
+        let mut own = self.own_sources.lock();
+        own.truncate(OWN_SOURCES_MAX - 1);
+        own.push_front(self.sources.put_own(id, Source::new(ledger.clone())));
+        drop(own);
         Ok(Writer::new(self.clone(), id, ledger, version, connections))
     }
 

@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,7 +19,6 @@ use crate::proto::pacing::Pacing;
 use crate::proto::placement;
 use crate::proto::quorum::{Event, Quorum, TICK};
 use crate::proto::wire::{Frame, MAX_PAYLOAD_BYTES, Request};
-use crate::read::Source;
 use crate::{Address, Client, Error, LedgerId, Version};
 
 /// A bookie remembers for seven days that a deleted ledger was fenced, and would then take its
@@ -50,8 +48,6 @@ pub struct Writer {
     ticks: Interval,
     created: Instant,
     rollover: Rollover,
-    /// Lets this process read the ledger without the catalog.
-    _source: Arc<Source>,
 }
 
 enum Rollover {
@@ -83,7 +79,6 @@ impl Writer {
             held: Vec::new(),
             release_timer: Box::pin(sleep_until(created)),
             rollover: Rollover::Searching(reached, search),
-            _source: client.sources.put_own(id, Source::new(ledger.clone())),
             client,
             id,
             ledger,

@@ -50,16 +50,20 @@ fn a_seed_plays_out_the_same_every_time() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writers_process_reads_its_open_ledger_without_the_catalog() {
+async fn a_writers_process_reads_its_last_ledgers_without_the_catalog() {
     let cluster = Simulated::new(3, 0);
     let ledgers = Arc::new(BookKeeper::new(cluster.client()));
     let journal =
-        Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests());
+        Journal::new(ledgers, Arc::new(driftwood_metadata::Memory::new()), Keys::for_tests())
+            .with_rolling(Rolling { full_bytes: 1, ..Rolling::default() });
     let mut writer = journal.create(LOG).await.unwrap();
-    commit(&mut writer, 0..3).await;
-    sleep(Duration::from_secs(5)).await;
+    for position in 0..2 {
+        commit(&mut writer, position..position + 1).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert!(cluster.ledger_count() > 2, "it has finished no ledger");
     let lookups = cluster.lookup_count();
-    assert_holds(&journal, LOG, 0..3).await;
+    assert_holds(&journal, LOG, 0..2).await;
     assert_eq!(cluster.lookup_count(), lookups);
 }
 

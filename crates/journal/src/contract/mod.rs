@@ -114,4 +114,20 @@ mod tests {
         }
         rig.assert_holds(0..9).await;
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_writers_process_reads_on_into_its_spare_with_no_lookup_while_the_metadata_is_down() {
+        let cluster = Simulated::new(3, 0);
+        let rig = Rig::new(Arc::new(BookKeeper::new(cluster.client())));
+        let mut writer = rig.writer().await;
+        rig.faults.lock().metadata_down = true;
+        let end = 2 * faults::LEDGER_ENTRIES;
+        for next in 0..end {
+            commit(&mut writer, next..next + 1).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        let lookups = cluster.lookup_count();
+        assert_holds(&rig.faulty, rig.log, end - 1..end).await;
+        assert_eq!(cluster.lookup_count(), lookups);
+    }
 }

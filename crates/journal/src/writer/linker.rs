@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -35,7 +36,26 @@ struct Requests {
     retired_empty: u32,
 }
 
+/// The chain as its writer knows it, by which this process reads the log without the metadata store.
+struct OwnChain {
+    journal: Journal,
+    log: Boot,
+    chain: Mutex<Arc<Chain>>,
+}
+
+impl OwnChain {
+    /// It is the `stored` one, or the last that was, with the ledgers that have been retired since.
+    fn update(&self, stored: Option<Chain>, requests: &watch::Sender<Requests>) {
+        let mut own = self.chain.lock();
+        let mut chain = stored.unwrap_or_else(|| Chain::clone(&own));
+        if chain.advance(&requests.borrow().retired, None).is_ok() {
+            *own = self.journal.recent_chains.put_own(self.log, chain);
+        }
+    }
+}
+
 pub struct Linker {
+    own: Arc<OwnChain>,
     requests: watch::Sender<Requests>,
     spares: mpsc::Receiver<Spare>,
     _task: AbortOnDropHandle<()>,
@@ -61,10 +81,18 @@ impl Linker {
 
         let requests = watch::Sender::new(Requests { ledgers: 1, ..Requests::default() });
         let (ready, spares) = mpsc::channel(1);
-        let (linked, created, chain) = Default::default();
-        let task = Task { journal, log, requests: requests.clone(), ready, linked, created, chain };
+        let own = Arc::new(OwnChain { journal: journal.clone(), log, chain: Mutex::default() });
+        let task = Task {
+            journal,
+            log,
+            requests: requests.clone(),
+            ready,
+            linked: 0,
+            created: None,
+            own: own.clone(),
+        };
         let task = AbortOnDropHandle::new(tokio::spawn(task.run()));
-        let mut linker = Self { requests, spares, _task: task };
+        let mut linker = Self { own, requests, spares, _task: task };
         let first = linker.spare().await.map_err(|Sealed| Error::Sealed(log))?;
         Ok((linker, first))
     }
@@ -79,6 +107,7 @@ impl Linker {
                 if segment.range.is_empty() { requests.retired_empty + 1 } else { 0 };
             requests.retired.push(segment);
         });
+        self.own.update(None, &self.requests);
     }
 
     /// The next spare that was asked for. Cancel-safe.
@@ -96,8 +125,7 @@ struct Task {
     linked: u64,
     /// The next ledger, between its creation and its linking.
     created: Option<Box<dyn LedgerWriter>>,
-    /// Lets this process read the log without the metadata store.
-    chain: Arc<Chain>,
+    own: Arc<OwnChain>,
 }
 
 impl Task {
@@ -157,7 +185,7 @@ impl Task {
             }
             chain.advance(&retired, new).map_err(|Sealed| Error::Sealed(log))
         });
-        self.chain = self.journal.recent_chains.put_own(log, advanced.await?);
+        self.own.update(Some(advanced.await?), &self.requests);
         self.requests.send_modify(|requests| drop(requests.retired.drain(..retired.len())));
         if let Some(writer) = self.created.take() {
             self.ready.send(Spare { index: self.linked, writer }).await.ok();
