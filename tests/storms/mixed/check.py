@@ -449,6 +449,12 @@ def judge(r, logs=None):
             is_cut = any(abs(f["from"] - due) < 1 for f in r["faults"])
             if times[i] == times[i + 1] and due < times[i] and is_cut:
                 times[i] = due
+                # The next may be on time, if the program ran again between the missed one and it.
+                slot = times[i + 1]
+                missed = slot - 1 - (slot - 1) % 60 % 7
+                has_run = any(missed < x["wall"] / 1000 < slot for x in log)
+                if times[i + 2 : i + 3] == [slot] and due < missed and has_run:
+                    times[i + 1] = missed
         if len(set(times)) < len(times):
             broken("42", f"{key}: a schedule fired twice for one time: {ticks}")
 
