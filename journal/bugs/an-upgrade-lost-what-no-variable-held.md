@@ -34,14 +34,24 @@ What the project's text changes in its libraries' objects is found in the text, 
 | To name every changed instance that no variable reaches, in TypeScript | The seeded test showed instances that a variable had let go of. The engine cannot say that they are garbage, so one that began as a part of something is left to that. |
 | To keep functions in the start's copy | That kept garbage alive, which was then named. |
 
+A second independent review tried the fix on real processes, and found five faults in it.
+
+| | Now |
+|---|---|
+| **Python died in `listen`** if any object's class was unhashable. | Classes go by their ids, and any failure to note the start only refuses upgrades. |
+| **TypeScript kept 200 instances of each class alive,** so a job that went through large pages ran out of memory. A program that never listens paid 10 µs for each `new`. | The references are weak, there are 16, and a full list costs one lookup. |
+| A name that shadows another was lost, since esbuild renames it in the tree that we read. Locals had always had this. | The name is taken from the source. |
+| `app.state` was lost under `uvicorn.Server(…).run()`. | Starlette's `State` and aiohttp's `Application` are noted as the project's instances are. |
+| The added constructor misled awilix, which reads a class's text. | It has no parameters, and is left out where a base of the project's notes the instance. |
+
 ## What it costs
 
-Some programs must name more than before, and the dry run says what. A Python start walks the collector's list once or twice, and a hand-over with such state collects once. A TypeScript program keeps up to 200 instances of each class from its start. Neither was timed.
+Some programs must name more than before, and the dry run says what. A Python start walks the collector's list once or twice, and a hand-over with such state collects once. That was not timed. In TypeScript, an instance of the start that cannot be read is named until it has been collected, and so is the argument of a factory that was called twice, if it changes.
 
 ## What is left
 
 - A library's own globals.
-- In Python, what is stored on a library's object that neither a variable holds nor the serving call was given, as in `await Server(Config(create_app())).serve()` with `app.state`, and closures that are made after `listen`.
-- In TypeScript, an object literal that only a library holds, as in `serve({ history: [], fetch() { this.history… } })`, and what is made after the turn in which it listens.
+- In Python, what is stored on any other library's object that neither a variable holds nor the serving call was given, and closures that are made after `listen`.
+- In TypeScript, an object literal that only a library holds, as in `serve({ history: [], fetch() { this.history… } })`, what is made after the turn in which it listens, and a class's instances after its sixteenth.
 
 **The tests** are in `carrying.py` and `carrying.mjs`, under `crates/driftwood/tests/languages`. The review's scripts showed each shape on real processes.

@@ -160,8 +160,12 @@ function withLocals(source, tree, offsetOf, module) {
   const insertions = capturedLocals(tree).flatMap(({ name, path, kind, init, at, isParameter, isPassed }) => {
     const [start, facts] = [offsetOf(leftmost(at).loc.start), describeVariable(name, isParameter && assigns(at, name) ? "let" : kind, init, new Set(), "", () => ({}))];
     if (start === undefined || !/^(let|const)$/.test(facts.kind)) return [];
-    const declare = isPassed ? "declareLoose" : "declareLocal";
-    const call = `__driftwood.isStarting && __driftwood.${declare}(${JSON.stringify(module)}, ${declaration([...path, name].join("."), name, facts)})`;
+    // The tree has a number after a name that shadows another.
+    const spellings = [...nodesIn(at, () => true)].filter((it) => it.type === "Identifier" && it.name === name).map((it) => /^[\p{ID_Continue}$]+/u.exec(source.slice(offsetOf(it.loc.start), offsetOf(it.loc.start) + name.length + 1))?.[0]);
+    const spelled = spellings.find((it) => it && name.startsWith(it) && /^\d*$/.test(name.slice(it.length))) ?? name;
+    const [whole, declared] = [JSON.stringify([module, ...path, spelled].filter(Boolean).join(".")), declaration([...path, spelled].join("."), spelled, facts)];
+    const declare = isPassed ? `wantsLoose(${whole}) && __driftwood.declareLoose(${whole}` : `declareLocal(${JSON.stringify(module)}`;
+    const call = `__driftwood.isStarting && __driftwood.${declare}, ${declared})`;
     // What lowering has added is not in the source.
     if (isParameter && at.type !== "BlockStatement") {
       const arrow = source.lastIndexOf("=>", start - 2) + 2;

@@ -1,7 +1,7 @@
 // The state in the start's captured parameters and instances for which no variable answers.
 
 import { isFixed, isInstance, isObject } from "./names.js";
-import { Comparison, First, firstAt, innerInstances, insideOf, isOriginal, looseFirsts, UNKNOWN } from "./start.js";
+import { Comparison, First, firstAt, firstOfLoose, innerInstances, insideOf, isOriginal } from "./start.js";
 import { isStateless } from "./stateless.js";
 
 /** @import { Names } from "./names.js" */
@@ -12,7 +12,7 @@ export function looseState(names, named, variables) {
   /** @type {Part[][]} */
   const [parameters, instances] = [[], []];
   for (const it of names.loose.filter((it) => !(isInstance(it) && innerInstances.has(it.get())))) {
-    const [first, value] = [looseFirsts.has(it.get) ? looseFirsts.get(it.get) : UNKNOWN, it.get()];
+    const [first, value] = [firstOfLoose(it), it.get()];
     const isMoved = Boolean(it.set) && !isOriginal(first, value);
     const isSame = () => named.has(value) || isFixed(value, new Set()) || new Comparison(names, named).isSame(first, value, true);
     if (!(isStateless(value) && !names.isOwn(value)) && (isMoved || !isSame())) (isInstance(it) ? instances : parameters).push({ path: it.name, first, value });

@@ -80,28 +80,43 @@ __driftwood.declareLocal = (module, declaration) => {
   if (count <= 2) modules.push([module, [declaration]]);
 };
 
-/** A function or a class that the start has called more often than this makes data, such as a table's rows. */
-const LOOSE_MAX = 200;
+/** A function or a class that the start has called more often makes data. Even a weak reference keeps that until the turn ends. */
+const LOOSE_MAX = 16;
 
-/** By name, the captured parameters and the instances of the start. A variable may hold each of them too. @type {Map<string, Declaration[]>} */
+/** By name, the captured parameters and the instances of the start. A variable may hold each of them too. @type {Map<string, (Declaration & { isWeak?: boolean })[]>} */
 const loose = new Map();
 let isListening = false;
 
-/** @type {() => void} */
-export const noteListening = () => void (isListening = true);
+/** @returns {void} */
+export function noteListening() {
+  if (!isListening) for (const all of loose.values()) weaken(all.at(-1));
+  isListening = true;
+}
 
-/** @param {string} module @param {Declaration} declaration @returns {void} */
-__driftwood.declareLoose = (module, declaration) => {
-  if (isListening) return;
-  const name = [module, JSON.parse(declaration.facts).name].filter(Boolean).join(".");
+/** @param {(Declaration & { isWeak?: boolean }) | undefined} it @returns {void} */
+function weaken(it) {
+  try {
+    if (!it || it.isWeak || it.set) return;
+    const reference = isObject(it.get()) ? new WeakRef(it.get()) : undefined;
+    Object.assign(it, { isWeak: true, get: () => reference?.deref() });
+  } catch {
+    // Its constructor has yet to call `super`.
+  }
+}
+
+/** It is asked before a declaration is made, since a program that never listens goes on asking. @param {string} name @returns {boolean} */
+__driftwood.wantsLoose = (name) => !isListening && !(loose.get(name)?.length >= LOOSE_MAX);
+
+/** @param {string} name @param {Declaration} declaration @returns {void} */
+__driftwood.declareLoose = (name, declaration) => {
   const all = loose.get(name) ?? loose.set(name, []).get(name);
-  if (all.length < LOOSE_MAX) all.push(declaration);
+  weaken(all.at(-1));
+  weaken(declaration);
+  all.push(declaration);
 };
 
-/** @param {string} module @param {string} name @param {object} instance @param {() => object} [get] @returns {void} */
-__driftwood.noteInstance = (module, name, instance, get) => {
-  if (!isListening) __driftwood.declareLoose(module, { facts: `{"name":"${name}.this","kind":"const"}`, get: get ?? (() => instance) });
-};
+/** @param {string} name @param {object} instance @param {() => object} [get] @returns {void} */
+__driftwood.noteInstance = (name, instance, get) => __driftwood.declareLoose(name, { facts: `{"kind":"const"}`, get: get ?? (() => instance) });
 
 /** @type {(path: string, outer: string) => boolean} */
 export const isWithin = (path, outer) => path === outer || path.startsWith(`${outer}.`);
@@ -153,25 +168,28 @@ export class Names {
       }
     }
     if (inLibraries.length > 0) this.#addInLibraries(inLibraries);
-    for (const [name, declarations] of loose) this.#addLoose(name, declarations);
+    this.#addLoose();
   }
 
-  /** @param {string} name @param {Declaration[]} declarations */
-  #addLoose(name, declarations) {
-    /** @type {Map<unknown, Name>} */
-    const distinct = new Map();
-    for (const { facts, get, set } of declarations) {
+  #addLoose() {
+    /** @type {Map<string, Map<unknown, Name>>} */
+    const byName = new Map();
+    for (const [noted, declaration] of [...loose].flatMap(([name, all]) => all.map((it) => /** @type {[string, Declaration]} */ ([name, it])))) {
       try {
-        // Each of its base classes notes an instance too.
-        const own = isInstance({ name }) && this.isOwn(get()) ? `${this.code.get(Object.getPrototypeOf(get()).constructor).name}.this` : name;
-        if (own !== name && loose.has(own)) continue;
-        if (set || isObject(get())) distinct.set(set ?? get(), { ...JSON.parse(facts), name, get, set, isLoose: true });
+        const [{ facts, set }, value] = [declaration, declaration.get()];
+        if (!set && !isObject(value)) continue;
+        // A base class may have noted it.
+        const name = isInstance({ name: noted }) && this.isOwn(value) ? `${this.code.get(Object.getPrototypeOf(value).constructor).name}.this` : noted;
+        const distinct = byName.get(name) ?? byName.set(name, new Map()).get(name);
+        distinct.set(set ?? value, { ...JSON.parse(facts), name, get: set ? declaration.get : () => value, set, isLoose: true });
       } catch {
         // Its constructor has thrown.
       }
     }
-    this.loose.push(...distinct.values());
-    if (distinct.size === 1 && !this.all.has(name)) this.all.set(name, this.loose.at(-1));
+    for (const [name, distinct] of byName) {
+      this.loose.push(...distinct.values());
+      if (distinct.size === 1 && !this.all.has(name)) this.all.set(name, this.loose.at(-1));
+    }
   }
 
   /** An import that looks like a package's may be of one of the project's files, whose variables answer for themselves. @param {Name[]} names */

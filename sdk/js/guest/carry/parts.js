@@ -3,7 +3,7 @@
 import { looseState } from "./loose.js";
 import { isFixed, isLibrarysFunction, isObject, isWithin, words } from "./names.js";
 import { describe, kindOf, whyNot } from "./packing.js";
-import { canBeRead, Comparison, First, firstAt, firstOf, insideOf, isAsWritten, isOriginal, namedIn, storedOnFunction, UNKNOWN } from "./start.js";
+import { canBeRead, Comparison, First, firstAt, firstOf, firstOfLoose, insideOf, isAsWritten, isOriginal, namedIn, storedOnFunction, UNKNOWN } from "./start.js";
 import { isStateless } from "./stateless.js";
 
 /** @import { Names, Place } from "./names.js" */
@@ -30,11 +30,11 @@ export class Parts {
 
   /** @param {{ name: string, variable: string, value: any }} place @returns {Part} */
   of({ name, variable, value }) {
-    const { kind, written, statics } = this.#names.all.get(variable);
+    const { kind, written, statics, isLoose } = this.#names.all.get(variable);
     const hasProperties = kind === "code" || isLibrarysFunction(this.#names.all.get(variable));
     const steps = name.slice(variable.length).split(".").slice(1);
     const key = hasProperties ? steps.shift() : undefined;
-    const first = key ? firstOf(`${variable}.${key}`, statics?.[key]?.written) : firstOf(variable, written);
+    const first = isLoose ? firstOfLoose(this.#names.all.get(variable)) : key ? firstOf(`${variable}.${key}`, statics?.[key]?.written) : firstOf(variable, written);
     return { path: name, first: steps.reduce((it, step) => firstAt(it, `.${step}`), first), value };
   }
 

@@ -50,8 +50,8 @@ export class First {
 
 /** By variable, and by `name.key` for the properties of classes and functions. @type {Map<string, unknown> | undefined} */
 let firsts;
-/** Those of `Names.loose`, by their getters. @type {Map<unknown, unknown>} */
-export const looseFirsts = new Map();
+/** Those of the parameters in `Names.loose` that are assigned, by their setters. @type {Map<unknown, unknown>} */
+const looseFirsts = new Map();
 /** Those that began as parts of something else, which answers for them. Once it has let one go, that may be garbage. */
 export const innerInstances = new WeakSet();
 /** Imported data may be too large to copy, but the engine writes JSON quickly. @type {Map<string, string | undefined>} */
@@ -185,10 +185,12 @@ function noteLoose(names) {
       fill(copies.set(value, new First(value)).get(value), value, left, 0);
       for (const inner of left.metAgain) if (inner !== value) innerInstances.add(inner);
     }
-    looseFirsts.set(it.get, isObject(value) ? copies.get(value) : value);
-    if (names.all.get(it.name) === it) firsts.set(it.name, looseFirsts.get(it.get));
+    if (it.set) looseFirsts.set(it.set, isObject(value) ? copies.get(value) : value);
   }
 }
+
+/** @param {import("./names.js").Name} it @returns {unknown} */
+export const firstOfLoose = ({ get, set }) => (set ? (looseFirsts.has(set) ? looseFirsts.get(set) : UNKNOWN) : (copies.get(get()) ?? UNKNOWN));
 
 /** For one that came after the start, its literal tells. @param {string} name @param {string} [written] @returns {unknown} */
 export function firstOf(name, written) {

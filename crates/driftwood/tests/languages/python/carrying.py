@@ -679,6 +679,29 @@ def what_a_decorator_or_a_bound_method_holds_is_carried_or_named():
         carried(code, drop=[name])
 
 
+def the_state_of_a_frameworks_app_is_found_however_it_is_served():
+    code = """
+        import web
+        exec("class State: pass", vars(web))
+        web.State.__module__ = "starlette.datastructures"
+        def create():
+            web.served = web.State()
+            web.served.said = []
+        create()
+    """.replace("web.served", "getattr(web, 'run_app').served")
+    lives = "web.run_app.served.said.append(1)"
+    carried(code)
+    stopped(409, ["`State.self`"], code, lives=lives)
+    carried(code, lives=lives, keep=["State.self.said"], check="assert web.run_app.served.said == [1]")
+
+
+def no_class_ends_a_program_as_its_start_is_noted():
+    unhashable = "class Meta(type):\n  def __eq__(cls, other): return cls is other\nclass Query(metaclass=Meta): pass\n"
+    carried(unhashable + "import web; vars(web.run_app).update(query=Query())")
+    failing = "import gc; gc.get_objects = lambda original=gc.get_objects: setattr(gc, 'get_objects', original) or 1 / 0"
+    stopped(409, ["start", "ZeroDivisionError"], failing)
+
+
 def a_constant_that_the_new_code_begins_a_variable_with_stays_as_it_is():
     old = "BASIC = {'limit': 5}\nplan = None"
     lives, check = "global plan; plan = {'limit': 99}", "assert (plan, BASIC) == ({'limit': 99}, {'limit': 5})"

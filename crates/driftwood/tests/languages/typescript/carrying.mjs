@@ -365,6 +365,10 @@ const TESTS = {
       ["Agent.this", `class Base {} class Agent extends Base { store; constructor() { super(); this.store = new Store() } ${start} new Agent().start();`],
       ["Agent.this", "const Agent = class { said = []; get() { return this.said } }; serve(Agent.prototype.get.bind(new Agent()));"],
       ["routes.store", "function routes(store: Store) { return () => store.said } serve(routes(new Store()));"],
+      ["Agent.this", `class Base { store = new Store(); ${start} class Agent extends Base {} new Agent().start();`],
+      ["Agent.this", `class Agent { store; "constructor"() { this.store = new Store() } ${start} new Agent().start();`],
+      ["routes.said", "const said = 1; function routes(said) { return () => said } serve(routes([]), said);"],
+      ["main.said", "const said = 1; function main() { const said = []; serve(() => said) } main(said);"],
       ["routes.said", "const routes = ({ said }: any): Function => () => said; serve(routes({ said: [] }));"],
       ["routes.said", "const routes = (said) => ({ get: () => said }).get; serve(routes([]));"],
     ]) {
@@ -387,6 +391,14 @@ const TESTS = {
     await carried(code, { lives: "state.all[0].said.push(5); state.all.shift()", keep: ["state"] });
     await stopped(409, ["`counter.said`"], code.replace("main.said", "all[1].said"), { lives, keep: ["state", "counter.turns"] });
     await stopped(409, ["`counter.said`", "several"], `${code} counter([], 0);`, { lives, keep: ["state"], drop: ["counter.turns"] });
+  },
+
+  async "the start keeps no instance or argument alive"() {
+    const code = `class Base {} class Page extends Base { constructor() { super() } } const keep = (it) => () => it;
+      const all = [new Page(), new Base(), new Page(), keep([])()].map((it) => new WeakRef(it));`;
+    const lives = `process.getBuiltinModule("v8").setFlagsFromString("--expose-gc");
+      return new Promise((it) => setTimeout(it)).then(() => (process.getBuiltinModule("vm").runInNewContext("gc")(), assert.ok(!all.some((it) => it.deref()))))`;
+    await carried(code, { lives: lives.replaceAll("process.getBuiltinModule", "__driftwood.require"), drop: ["all"], restart: ["lives.then"] });
   },
 
   async "a constant that the new code begins a variable with stays as it is"() {

@@ -20,7 +20,7 @@ from .answers import (
     without_collections,
 )
 from .by_value import is_evidence
-from .kinds import Step, indexed, is_code, is_open, is_scalar, path_to
+from .kinds import Step, indexed, is_code, is_open, is_scalar, kinds_of, path_to
 from .packing import Instances, Packer
 from .parts import Proposal, beside
 from .project import Place, Project, is_within
@@ -33,6 +33,8 @@ Names = dict[str, list[str]]
 @without_collections()
 def give(plan: Plan, main: types.ModuleType, other_main: types.ModuleType | None) -> Answer:
     """A dry run goes on after a refusal, so that it finds them all."""
+    if start.failure:
+        return refusal({"[upgrade]": f"cannot tell what has changed, since the program's start could not be noted: {start.failure}"})
     project, refused = Project(main), Refused()
     kept, fresh = _find_kept(plan, project, other_main, refused)
     variables, constants = project.variables()
@@ -181,8 +183,8 @@ class _Sharing:
 def _flush_files() -> Iterator[tuple[str, str]]:
     """The old code ends without closing them. Yields those that fail."""
     objects = gc.get_objects()
-    kinds = {it for it in set(map(type, objects)) if io.IOBase.__base__ in it.__mro__}
-    for file in [it for it in objects if type(it) in kinds]:
+    kinds = {id(it) for it in kinds_of(objects) if io.IOBase.__base__ in it.__mro__}
+    for file in [it for it in objects if id(type(it)) in kinds]:
         try:
             name = getattr(file, "name", None)
             # One that is on a connection has a number or no name, and ends with that.

@@ -19,7 +19,7 @@ OPEN_BASES = {
     *sum(FAMILIES, ()),
 }
 
-PLAIN = {type(None), bool, int, float, str, bytes}
+PLAIN = (type(None), bool, int, float, str, bytes)
 PRIMITIVES = (type(None), int, float, complex, str, bytes, range, enum.Enum)
 # Instances of these modules' classes never change. Most programs import few of them.
 MODULES_OF_SCALARS = {"datetime", "decimal", "fractions", "ipaddress", "pathlib", "re", "uuid", "zoneinfo"}
@@ -41,6 +41,11 @@ HEAP_TYPE, IMMUTABLE_TYPE = 1 << 9, 1 << 8
 
 # The way from an object to one of its members: whether that is an attribute, and its name, key or index.
 Step = tuple[bool, Any]
+
+
+def kinds_of(objects: list[Any]) -> list[type]:
+    """A class need not be hashable."""
+    return list({id(type(it)): type(it) for it in objects}.values())
 
 
 def package_of(value: object) -> str:
@@ -94,7 +99,7 @@ def native_base(cls: type) -> Any:
 
 
 def is_open(value: object) -> bool:
-    return native_base(type(value)) in OPEN_BASES
+    return type(base := native_base(type(value))) is type and base in OPEN_BASES
 
 
 def type_name(cls: type) -> str:

@@ -50,6 +50,7 @@ _stored: dict[tuple[int, str], Any] = {}
 # By `Spot.identity`.
 _unnamed: dict[tuple[str, int], Any] = {}
 _has_listened = False
+failure: str | None = None
 # The addresses of the objects that had several holders.
 shared: set[int | None] = set()
 
@@ -178,6 +179,15 @@ def note_build() -> None:
 
 
 def note(is_listening: bool = True) -> None:
+    """This must never be the end of a program, which may never be upgraded."""
+    global failure
+    try:
+        _note(is_listening) if not failure else None
+    except Exception as error:
+        failure = repr(error)
+
+
+def _note(is_listening: bool) -> None:
     """A program that has connected first may make its server only afterwards."""
     global _copies, _has_listened
     if _copies is None or is_listening and not _has_listened:

@@ -96,9 +96,9 @@ def _stacks_and_timers() -> Iterator[tuple[types.CodeType | None, types.FrameTyp
         kind("concurrent.futures.thread", "_WorkItem"),
     )
     future, event, database = kind("asyncio", "Future"), kind("sched", "scheduler"), kind("sqlite3", "Connection")
-    kinds, due = {*FRAME_ATTRIBUTES, handle, timer, work, future, event, database}, []
+    kinds, due = set(map(id, [*FRAME_ATTRIBUTES, handle, timer, work, future, event, database])), []
     # What the build has made is frozen, and so is not in this list.
-    for it in [it for it in gc.get_objects() if type(it) in kinds]:
+    for it in [it for it in gc.get_objects() if id(type(it)) in kinds]:
         if type(it) is handle:
             due += [it._callback] if it._scheduled and not it._cancelled else []
         elif type(it) is timer:

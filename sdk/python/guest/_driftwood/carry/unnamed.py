@@ -17,12 +17,16 @@ from .kinds import (
     is_leaf,
     is_open,
     is_scalar,
+    kinds_of,
     members,
     wrapped_by,
     wraps_objects,
 )
 from .source import is_own, module_of
 from .stateless import is_stateless
+
+# What frameworks give a project to store in. It may be served in ways that no frame shows.
+APPS_STATES = [("starlette.datastructures", "State"), ("aiohttp.web_app", "Application")]
 
 # By id, the project's functions and classes that a function has made, and its classes' instances.
 _made: dict[int, Callable[[], Any]] = {}
@@ -44,8 +48,8 @@ class Spot(NamedTuple):
 
 def note() -> None:
     objects = gc.get_objects()
-    kinds = {it for it in set(map(type, objects)) if it is types.FunctionType or issubclass(it, type) or _is_own(it)}
-    for it in [it for it in objects if type(it) in kinds]:
+    kinds = {id(it) for it in kinds_of(objects) if it is types.FunctionType or issubclass(it, type) or _is_wanted(it)}
+    for it in [it for it in objects if id(type(it)) in kinds]:
         if type(it) is types.FunctionType:
             is_wanted = "<locals>" in it.__code__.co_qualname and module_of(it.__code__.co_filename) is not None
         elif issubclass(type(it), type):
@@ -54,6 +58,10 @@ def note() -> None:
             is_wanted = not is_leaf(it)
         if is_wanted:
             _made[id(it)] = weakref.ref(it) if type(it).__weakrefoffset__ else _holding(it)
+
+
+def _is_wanted(cls: type) -> bool:
+    return _is_own(cls) or (getattr(cls, "__module__", None), cls.__name__) in APPS_STATES
 
 
 def _is_own(cls: type) -> bool:
