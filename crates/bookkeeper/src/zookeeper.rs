@@ -32,8 +32,8 @@ use futures::future::try_join_all;
 use futures::try_join;
 use tokio::time::{Instant, timeout, timeout_at};
 use zookeeper_client::{
-    Acls, Client, CreateMode, CreateOptions, Error as ZkError, MultiReadResult, MultiWriteError,
-    MultiWriteResult, Stat,
+    Acl, Acls, AuthId, Client, CreateMode, CreateOptions, Error as ZkError, MultiReadResult,
+    MultiWriteError, MultiWriteResult, Permission, Stat,
 };
 
 use crate::named::{binding, layout};
@@ -96,11 +96,16 @@ impl ZooKeeper {
     /// Sets up a new cluster called `instance` unless there is one, and returns the cluster's
     /// actual name.
     pub async fn initialise(&self, instance: &str) -> Result<String, Error> {
+        let actual = self.create_unless_there(instance).await?;
+        if self.is_for_named && actual == instance {
+            self.repeat(|zk| async move { raise_to_level_5(&zk).await }).await?;
+        }
+        Ok(actual)
+    }
+
+    async fn create_unless_there(&self, instance: &str) -> Result<String, Error> {
         self.repeat(|zk| async move {
             if let Some((existing, _)) = if_exists(zk.get_data(INSTANCE).await)? {
-                if self.is_for_named && existing == instance.as_bytes() {
-                    add_directories(&zk).await?;
-                }
                 return Ok(String::from_utf8_lossy(&existing).into_owned());
             }
             let mut multi = zk.new_multi_writer();
@@ -323,7 +328,11 @@ impl Catalog for ZooKeeper {
 }
 
 /// Brings a store that an earlier level has made up to date, unless another node has.
-async fn add_directories(zk: &Client) -> Result<(), ZkError> {
+async fn raise_to_level_5(zk: &Client) -> Result<(), ZkError> {
+    // A store node of an earlier level would take packed ledgers for orphans. Each of its collections begins
+    // with a write to this znode, and so fails.
+    let allowed = Permission::READ | Permission::CREATE | Permission::DELETE | Permission::ADMIN;
+    zk.set_acl(layout::IDS, &[Acl::new(allowed, AuthId::anyone())], None).await?;
     let dirs = Vec::from_iter(layout::directories_of_level_5());
     loop {
         let (mut multi, nodes) = (zk.new_multi_writer(), read_data(zk, dirs.clone()).await?);

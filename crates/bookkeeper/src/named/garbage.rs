@@ -18,7 +18,7 @@ use zookeeper_client::{Client, Error as ZkError};
 
 use super::index::{NODES_PER_REQUEST, PACKS_PER_REQUEST};
 use super::layout::{
-    ID_BUCKETS, IDS, PACK_COUNT, TOMBSTONES, ledger_path, pack_of_id, pack_path, parse_id,
+    ID_BUCKETS, IDS, NAMES, PACK_COUNT, TOMBSTONES, ledger_path, pack_of_id, pack_path, parse_id,
     require_absent, reservation_path, tombstone_path,
 };
 use super::pack::Pack;
@@ -191,7 +191,7 @@ async fn drop_all(catalog: &ZooKeeper, paths: Vec<String>) -> Result<(), Error> 
 /// `None` if these are not the servers of `cluster`.
 async fn tombstones(zk: &Client, cluster: &str) -> Result<Option<BTreeSet<LedgerId>>, ZkError> {
     // A write goes through a quorum, so no later read in this session is older than the files.
-    zk.set_data(IDS, &[], None).await?;
+    zk.set_data(NAMES, &[], None).await?;
     if zk.get_data(INSTANCE).await?.0 != cluster.as_bytes() {
         return Ok(None);
     }

@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use anyhow::{Context, Result};
 use driftwood_checkpoint::Error;
 use driftwood_lab::{Role, wait};
+use zookeeper_client::{Client, Error as ZkError};
 
 use crate::rig::{NODES, Rig, builder};
 
@@ -54,6 +55,20 @@ fn znodes(rig: &Rig) -> Result<usize> {
     most.context("no metadata node serves")
 }
 
+/// A store node of that level knows nothing of packs, and deletes nothing unless this succeeds.
+fn begin_collection_of_level_4(rig: &Rig) -> Result<Result<(), ZkError>> {
+    let nodes = rig.cluster.nodes()?.into_iter().filter(|node| node.role == Role::Metadata);
+    let servers =
+        Vec::from_iter(nodes.map(|node| format!("127.0.0.1:{}", node.ports[0]))).join(",");
+    let write = async || {
+        let client = Client::connect(&servers).await.ok()?;
+        Some(client.set_data("/named/ids", &[], None).await.map(drop))
+    };
+    wait::for_value("an answer", wait::TIMEOUT, || {
+        Ok(rig.runtime.block_on(write()).filter(|it| matches!(it, Ok(()) | Err(ZkError::NoAuth))))
+    })
+}
+
 #[test]
 fn packed_objects_take_no_znodes_and_are_replaced_deleted_and_never_taken_for_orphans() -> Result<()>
 {
@@ -63,6 +78,7 @@ fn packed_objects_take_no_znodes_and_are_replaced_deleted_and_never_taken_for_or
     (0..OBJECTS).try_for_each(|n| put(&rig, n, 0))?;
     assert!(znodes(&rig)? < before + OBJECTS);
     assert_holds(&rig, 0..OBJECTS, 0)?;
+    assert_eq!(begin_collection_of_level_4(&rig)?, Err(ZkError::NoAuth));
 
     let odd = Vec::from_iter((1..OBJECTS).step_by(2).map(key));
     wait::until("the deletion", || Ok(rig.runtime.block_on(rig.store.delete_all(&odd)).is_ok()))?;
