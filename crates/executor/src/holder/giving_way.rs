@@ -38,16 +38,22 @@ impl Holders {
                 }
             }
         };
-        let sweep = async {
+        // By itself, since a sweep reads whole checkpoints, and waits out an outage of the store.
+        let report = async {
             loop {
                 sleep(LEFTOVERS_EVERY).await;
                 self.report_leftovers();
+            }
+        };
+        let sweep = async {
+            loop {
+                sleep(LEFTOVERS_EVERY).await;
                 for program in self.least_needed_first(is_stale) {
                     self.give_way(program).await;
                 }
             }
         };
-        tokio::join!(delete, give_way, sweep).0
+        tokio::join!(delete, give_way, report, sweep).0
     }
 
     pub(super) async fn drop_copies(&self) {

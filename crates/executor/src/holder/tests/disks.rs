@@ -166,6 +166,31 @@ async fn a_standbys_chain_gives_way_before_an_owners_and_a_last_copy_never_does(
 }
 
 #[tokio::test(start_paused = true)]
+async fn leftovers_are_reported_while_chains_that_ran_out_of_room_wait_for_the_store() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owners = Vec::from_iter((1..=30).map(|id| Owner::new(&a, ProgramId(id))));
+    for owner in &mut owners {
+        owner.feed(&a, &[&b]);
+        owner.capture(KIB);
+        owner.store().await;
+    }
+    sleep(MINUTE).await;
+    b.disk.leave_free(EMPTY.floor_bytes(Use::NewCopies));
+    for owner in &mut owners {
+        owner.feed(&a, &[]);
+        owner.capture_base(MIB);
+        owner.store_on(Vec::new()).await;
+    }
+    cluster.stop_store();
+    owners.iter_mut().for_each(|owner| owner.feed(&a, &[&b]));
+    sleep(MINUTE).await;
+    b.take_reports_of_leftovers();
+    sleep(MINUTE).await;
+    assert!(b.take_reports_of_leftovers() >= 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn files_outlast_a_duty_until_they_are_discarded_and_a_late_order_spares_a_holders() {
     let cluster = Cluster::new();
     let [a, b] = cluster.nodes().await;

@@ -274,6 +274,11 @@ impl Node {
         all.filter(|it| matches!(it, Report::Damaged(_))).count()
     }
 
+    pub fn take_reports_of_leftovers(&self) -> usize {
+        let all = std::iter::from_fn(|| self.reports.lock().0.try_recv().ok());
+        all.filter(|it| matches!(it, Report::Leftovers(_))).count()
+    }
+
     pub fn supply(&self) -> Option<Supply> {
         self.reports().iter().rfind(|(program, _)| *program == PROGRAM).map(|(_, it)| it.supply)
     }
