@@ -37,6 +37,6 @@ These were reasoned through, not built.
 ## What is left
 
 - `--force` waits for no anchor and no rebuild. It still needs the metadata, and the journal if the program has an owner, since its end must be recorded.
-- A program that has trapped or exited shows as `running` until its output is delivered. Only a stop shows as `stopping`.
+- A program that has trapped or exited shows as `ending` in `ps` and the API once its output has been held up for a moment. The dashboard still shows it as `running`.
 - An anchor does not say whether it lacks anything, so a stop of a program with no executor waits whenever a living anchor has dealt with it.
 - The time for which the journal is down counted against an exit's wait for resuming users, [until that was fixed](bugs/an-outage-used-up-an-exits-wait.md).

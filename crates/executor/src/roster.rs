@@ -94,10 +94,9 @@ impl Roster {
 
     /// The statuses of the programs that are not live here, whose users may be waiting for the controller to act.
     pub fn urgent_reports(&self) -> impl Iterator<Item = Report> {
-        let waiting = self
-            .entries
-            .iter()
-            .filter(|(_, it)| !matches!(it.status, Status::Running(_) | Status::Sleeping));
+        let waiting = self.entries.iter().filter(|(_, it)| {
+            !matches!(it.status, Status::Running(_) | Status::Ending | Status::Sleeping)
+        });
         waiting.flat_map(|(&id, entry)| {
             let wrote_nothing = entry.wrote_nothing.then_some(Report::WroteNothing(id));
             wrote_nothing.into_iter().chain([Report::Status(id, entry.status.clone())])
@@ -131,7 +130,12 @@ impl Roster {
     }
 
     pub fn handle_status(&mut self, id: Incarnation, status: Status) -> Option<Report> {
-        self.entries.get_mut(&id)?.status = status.clone();
+        let entry = self.entries.get_mut(&id)?;
+        // One that has only replayed its failure was never live.
+        if status == Status::Ending && !matches!(entry.status, Status::Running(_)) {
+            return None;
+        }
+        entry.status = status.clone();
         Some(Report::Status(id, status))
     }
 
@@ -278,6 +282,15 @@ mod tests {
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history);
         assert_eq!(watermarks(&mut roster, 100, 9), (50, 10));
+    }
+
+    #[test]
+    fn only_a_program_that_was_running_is_reported_as_ending_and_only_once() {
+        let (mut roster, _) = started();
+        let statuses =
+            [Status::Ending, Status::Running(<_>::default()), Status::Ending, Status::Ending];
+        let reported = statuses.map(|it| roster.handle_status(ID, it).is_some());
+        assert_eq!(reported, [false, true, true, false]);
     }
 
     #[test]

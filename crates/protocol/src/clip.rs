@@ -110,6 +110,7 @@ impl Clip for Status {
             Self::Ended(_, outcome) => outcome.clip(),
             Self::Restoring
             | Self::Running(_)
+            | Self::Ending
             | Self::Sleeping
             | Self::Released(_)
             | Self::PutAway(..)

@@ -95,7 +95,7 @@ macro_rules! pass {
 impl Filter for ProgramView {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => ProgramView {
-            name, id, revision, labels, state, stopping, held, held_in_original, paused, left_behind, left_by,
+            name, id, revision, labels, state, stopping, ending, held, held_in_original, paused, left_behind, left_by,
             executor,
             epoch, url_generation, usage; app, urls, outcome
         });

@@ -161,7 +161,7 @@ impl Cluster {
         self.progressed = true;
         self.fleet.change(id, |program| {
             program.note_sleep(status == Status::Sleeping, self.now);
-            program.slow_replay = None;
+            (program.slow_replay, program.is_ending) = (None, status == Status::Ending);
             match &status {
                 Status::SlowReplay(place) => program.slow_replay = Some(place.clone()),
                 Status::Running(recovery) => {
@@ -174,7 +174,7 @@ impl Cluster {
         match status {
             Status::Restoring | Status::SlowReplay(_) => self.note_restoring(id, None),
             Status::Stalled(waits_for) => self.note_restoring(id, Some(waits_for)),
-            Status::Running(_) => {
+            Status::Running(_) | Status::Ending => {
                 self.policies.wakes.handle_running(id);
                 self.went_live(owner, id, Activity::Running);
                 self.sort_in_roll(id);

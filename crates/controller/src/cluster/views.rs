@@ -189,6 +189,7 @@ impl Cluster {
             labels: saved.labels.clone(),
             state: self.state(program),
             stopping: saved.stopping && saved.outcome.is_none(),
+            ending: program.is_ending && !saved.stopping && saved.outcome.is_none(),
             held: saved.awaits_release(),
             held_in_original: saved.was_held,
             paused: saved.hold == Hold::Paused,

@@ -32,6 +32,9 @@ pub struct ProgramView {
     /// Whether it has been told to stop, and stays only until its anchors have what it wrote.
     #[serde(default)]
     pub stopping: bool,
+    /// Whether it has exited or trapped, and stays for the same reason.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ending: bool,
     /// Whether its effects and outgoing connections wait for its release.
     #[serde(default)]
     pub held: bool,

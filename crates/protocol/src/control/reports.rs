@@ -156,6 +156,8 @@ pub enum Status {
     Stalled(String),
     /// Live.
     Running(Recovery),
+    /// Live, but its guest has exited, trapped or been stopped, and anchors are slow to take its last output.
+    Ending,
     /// Live, with its memory on disk.
     Sleeping,
     /// It will never run here again, and all its records lie before this durable position.

@@ -48,6 +48,8 @@ pub struct Program {
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, as its owner last said.
     pub slow_replay: Option<String>,
+    /// Whether its owner says that its guest runs no more.
+    pub is_ending: bool,
     /// Whether its owner has said that the current incarnation has ended with no record.
     pub wrote_nothing: bool,
     /// What its owner has said of its peers, as the current incarnation ended.
@@ -115,6 +117,7 @@ impl Program {
             came_from_afar: false,
             recovery: None,
             slow_replay: None,
+            is_ending: false,
             wrote_nothing: false,
             disuse: Disuse::default(),
             needs_owner_at: None,
@@ -345,6 +348,7 @@ impl Program {
         self.lose_owner();
         self.note_sleep(false, now);
         (self.recovery, self.slow_replay, self.releasing) = (None, None, None);
+        self.is_ending = false;
         self.deferred = Deferred::default();
         let ProgramRecord { epoch, history, past, .. } = &mut self.record;
         history.close(kept, watermarks);

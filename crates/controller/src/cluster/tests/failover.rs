@@ -467,6 +467,17 @@ fn a_slow_replay_is_a_problem_until_it_ends_and_is_never_given_up_on() {
 }
 
 #[test]
+fn a_program_whose_guest_has_exited_shows_as_ending_while_its_owner_says_so() {
+    let mut world = World::with_programs(2, 2, 1);
+    let (incarnation, owner) = (world.incarnation("p0"), world.owner("p0"));
+    for (status, is_shown) in [(Status::Ending, true), (Status::Running(<_>::default()), false)] {
+        world.report(&owner, Report::Status(incarnation, status));
+        let shown = world.inspect("p0").program;
+        assert_eq!((shown.state, shown.ending), (ProgramState::Running, is_shown));
+    }
+}
+
+#[test]
 fn a_sleepers_inherited_draft_and_the_time_that_it_has_slept_are_saved_in_one_commit() {
     use driftwood_protocol::control::Report;
     use driftwood_protocol::{Checkpoint, ClockShift, Layer, Tag};

@@ -89,6 +89,9 @@ pub fn sentence(program: &ProgramView) -> String {
              `driftwood stop --force {name}` gives that up.\n"
         );
     }
+    if program.ending {
+        text += "It has exited or trapped, and ends once its anchors have what it wrote.\n";
+    }
     if program.held && program.outcome.is_none() {
         text += &format!(
             "It is held: its effects and outgoing connections wait for `driftwood release {name}`.\n"

@@ -69,7 +69,13 @@ fn json(page: &[ProgramView], is_first: bool) -> serde_json::Result<String> {
 
 fn row(program: &ProgramView) -> [String; 6] {
     let ProgramView { name, app, state, stopping, held, executor, epoch, revision, .. } = program;
-    let state = if *stopping { "stopping".into() } else { state.to_string() };
+    let state = if *stopping {
+        "stopping".into()
+    } else if program.ending {
+        "ending".into()
+    } else {
+        state.to_string()
+    };
     let state = if *held { format!("{state},held") } else { state };
     [
         name.clone(),

@@ -105,6 +105,7 @@ impl Incarnation {
         if let State::Live(Live { parting: Some(parting), .. }) = &mut self.state {
             parting.held_up_by = Some((anchors, farewell));
             self.actions.push_back(Action::Sync(Awaiting::Dismissal));
+            self.tell(News::Status(self.id, Status::Ending));
         }
     }
 
