@@ -29,6 +29,6 @@ By arithmetic, 40,000 histories of 650 objects take 1.3 GB at 50 bytes, beside 1
 
 - Publishing takes a read before its transaction. Each change to a packed name writes its whole pack, which is 8 KB for 254 objects and 20 for 650. At 670 changes a second that is 5 to 20 MB of log.
 - A pack takes 4,096 names, and further ones get znodes again. An empty pack stays.
-- A store node of an earlier level would take packed objects for orphans, and delete them after six hours. [The step](../docs/operations/upgrading.md#step-to-a-new-format-level) restarts every store node first, but one may be forgotten. So a new one takes away the right to write `/named/ids`, with which each old collection begins. The old node then frees no space, and says so in its log. It also repairs no packed object, and `status` does not name it.
+- A store node of an earlier level would take packed objects for orphans, and delete them after six hours. [The step](../docs/operations/upgrading.md#step-to-a-new-format-level) restarts every store node first, but one may be forgotten. So a new one takes away the right to write `/named/ids`, with which each old collection begins. The old node then frees no space, and its log blames the metadata nodes. That was tried with a cluster that 0.5.0 had stored, whose programs went on. It also repairs no packed object, and `status` does not name it.
 - The leader's scan and its audit still hold every name in memory, every five minutes. At ten million that is over a gigabyte.
 - After a restart of every store node, each copy is still checked and recorded by a transaction of its own.
