@@ -49,7 +49,7 @@ No anchor can know what another has done with an earlier socket, so the 409 is g
 | 503, 410: the child stays full, or has ended | `effect/calls.rs` | It is the first attempt, and the child's host has turned every offer away. |
 | 4xx: a child's start or removal is refused | `egress/children.rs` | It is the first attempt, and the leader has refused it. |
 
-The host's refusals for its budget or for an operator say so only [if no earlier try of an SDK may have arrived](bugs/a-refused-repeat-said-not-sent.md). None says so of [a read that follows the redirect of a change](bugs/not-sent-after-a-redirect.md). An anchor removes the header from what a server, a child or a program sends, unless it says `unknown`.
+The host's refusals for its budget or for an operator say so only [if no earlier try of an SDK may have arrived](bugs/a-refused-repeat-said-not-sent.md). None says so of [a request that follows the redirect of a change](bugs/not-sent-after-a-redirect.md). An anchor removes the header from what a server, a child or a program sends, unless it says `unknown`.
 
 ## What checks it
 

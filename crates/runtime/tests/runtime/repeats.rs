@@ -274,7 +274,7 @@ fn a_repeat_that_an_operators_refusal_stops_is_in_doubt_if_an_earlier_try_was_se
 }
 
 #[test]
-fn a_read_that_follows_the_redirect_of_a_change_is_never_called_not_sent() {
+fn a_request_that_follows_the_redirect_of_a_change_is_never_called_not_sent() {
     for (first, status, outcome) in [
         ("POST", 303, "unknown"),
         ("DELETE", 302, "unknown"),
@@ -289,7 +289,12 @@ fn a_read_that_follows_the_redirect_of_a_change_is_never_called_not_sent() {
             &format!("{status} \r\nLocation: /a"),
         );
         exchange(guest, &request("GET /a"), "307 \r\nLocation: orders/1");
-        for (line, outcome) in [("GET /orders/1", outcome), ("GET /orders/2", "not-sent")] {
+        for (line, outcome) in [
+            ("GET /orders/1", outcome),
+            ("PATCH /orders/1", outcome),
+            ("POST /orders/1", "not-sent"),
+            ("GET /orders/2", "not-sent"),
+        ] {
             give_receipts(guest);
             let stream = egress(ANCHOR, guest.peers.len() as u64 + 1);
             let fd = ask(guest, "model:80", &request(line));

@@ -86,14 +86,14 @@ impl Repeats {
     /// Whether it may be a library's way to the answer of a change that has been made.
     pub fn follows_redirect(&self, start: &[u8]) -> bool {
         let mut paths = self.named.redirects().peekable();
-        let read = || redirects::read_by(&Request::parse(start).ok()??.0);
-        paths.peek().and_then(|_| read()).is_some_and(|read| paths.any(|it| it == read))
+        let own = || redirects::path_of_follower(&Request::parse(start).ok()??.0);
+        paths.peek().and_then(|_| own()).is_some_and(|own| paths.any(|it| it == own))
     }
 
     /// Notes where `answer` leads, if that is a redirect.
     pub fn handle_redirect(&mut self, request: &[u8], answer: &Response) {
         if let (300..400, Ok(Some((head, _)))) = (answer.status, Request::parse(request)) {
-            let path = redirects::read_after(&head, answer, self.follows_redirect(request));
+            let path = redirects::path_after(&head, answer, self.follows_redirect(request));
             path.into_iter().for_each(|it| self.named.note_redirect(it));
         }
     }

@@ -1,18 +1,19 @@
-//! Recognises the `GET` by which a library follows the answer to a change.
+//! Recognises the request by which a library follows the answer to a change.
 //!
 //! Libraries return the last answer of such a chain as that of its first request. So `not-sent` would deny a change
-//! that has been made. Only paths are compared, since a wrong match merely puts a `GET` in doubt.
+//! that has been made. Only paths are compared, since a wrong match merely puts a refusal in doubt.
 
 use driftwood_http::{Request, Response};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A hash of the path that `request` reads, if that is all that it does.
-pub(super) fn read_by(request: &Request) -> Option<u64> {
-    only_reads(request).then(|| resolve("/", &request.target))
+/// A hash of the path of `request`, if that may follow a redirect. Libraries turn a `POST` into a `GET`, but after a
+/// 301 or a 302 they may keep any other method.
+pub(super) fn path_of_follower(request: &Request) -> Option<u64> {
+    (request.method != "POST").then(|| resolve("/", &request.target))
 }
 
-/// The same for the `GET` that follows `answer`, if there is one and it stands for a change.
-pub(super) fn read_after(
+/// The same for the request that follows `answer`, if there is one and it stands for a change.
+pub(super) fn path_after(
     request: &Request,
     answer: &Response,
     stands_for_change: bool,
