@@ -50,10 +50,11 @@ It had no restore that took time. Its workers can now need 2 s of their machine'
 With the first version of the line, seven seeds of forty still failed. In the two that we read, programs had been idle at their last checkpoints. **A sleeper is taken over in no time,** so the first executor earned its way to all of them, and paid when they woke.
 A wake is far cheaper than the simulation made it, but the hole was real: a fleet has ten times as many sleepers as fit in its memory, and the first few executors would have had them all. Hence the rule of twice the share.
 The scenario's programs now all have records to replay, and 32 seeds of 32 pass. The rule has a test in the state machine.
+Without the safeguard `RestorePace` the scenario fails in its first seed, and a test keeps that so.
 
 ## What is left
 
 - An executor that has earned many restores with quick ones may then be given slow ones. Others then [race it](racing-stragglers.md) for them, two at a time each.
 - Programs that are quick to restore still go to the first executor, up to 1,000 or its memory, even if it lacks the cores to run them. Moves for load then even that out.
 - An executor with no files reads a whole log for each program of it, [as before](bugs/a-full-fleet-evicts-itself.md#why-restores-waited-for-logs). Programs are dealt out one at a time, so only few executors at once get neighbours.
-- Thirty executors were played only in the state machine.
+- Thirty real executors [showed that the leader's reservation is not enough](bugs/the-first-executor-back-kept-more-than-it-could-wake.md), so executors now reserve too.

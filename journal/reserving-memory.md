@@ -64,7 +64,9 @@ At first only wakes claimed memory, and the starts took an executor to 769 MiB. 
 | After an outage | 6.3 | 184 | 19 s, and 756 MiB |
 | After a partition that left one | 13.0 | 172 | Users still waited after 60 s |
 
-No executor was evicted. The first run showed [two bugs](bugs/the-first-executor-back-kept-more-than-it-could-wake.md), for which restores now claim memory and sleepers move.
+A second run had waits of 1.6 and 14.0 s, and under 180 MiB. No executor was evicted. A user whose program had no executor yet waited for up to 28 s in all, most of it before there was room. The first run showed [two bugs](bugs/the-first-executor-back-kept-more-than-it-could-wake.md), for which restores now claim memory and sleepers move.
+
+**A third of the memory lost.** Three executors of 700 MiB had 27 programs of 40 MB in use, and one was down for a minute. The other two served 84 to 91% of the turns on time, with programs sleeping between turns, and the longest silence was 6.5 s. Builds shared its cores.
 
 **The simulation** then found that a sleeper which is woken while it is being moved needs a replica, for which its destination had reserved nothing: 9 guests where 8 fit, in one seed of eight. Replicas are now reserved for, and 32 seeds of 32 pass.
 

@@ -19,6 +19,8 @@ pub enum Safeguard {
     SyncBeforeDrop,
     /// A wake waits until its memory has been reserved.
     MemoryReservation,
+    /// An executor is given only the restores that it can soon finish, or else is raced for them.
+    RestorePace,
     /// A bookie refuses entries for a ledger that is fenced.
     LogFencing,
     /// An anchor lets no old epoch attach.

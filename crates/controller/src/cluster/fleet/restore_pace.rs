@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::sabotage::Safeguard;
+
 use super::room::Arrivals;
 use super::{CRITICAL_PERCENT, Executor, SHED_PERCENT};
 
@@ -43,11 +45,12 @@ impl Executor {
         under_way < self.first_restores() + self.pace.earned
             && self.pace.share.is_none_or(|most| self.owned().len() < most)
             || now >= self.pace.given_at + ONE_MORE_EVERY
+            || Safeguard::RestorePace.is_disabled()
     }
 
     /// Whether it has so many that another executor could do some sooner, even from the beginning.
     pub fn has_too_many_restores(&self) -> bool {
-        self.restores().len() > 2 * self.first_restores()
+        self.restores().len() > 2 * self.first_restores() && !Safeguard::RestorePace.is_disabled()
     }
 
     fn first_restores(&self) -> usize {
