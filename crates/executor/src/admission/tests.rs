@@ -297,6 +297,20 @@ fn while_cores_are_short_an_app_with_many_busy_guests_yields_however_little_each
 }
 
 #[test]
+fn a_quiet_app_that_a_burst_has_left_behind_is_preferred_though_all_its_guests_are_busy() {
+    let mut rig = Rig::new();
+    rig.ask("quiet", Work { cores: 0.9, lasts: seconds(60), ..ANSWER }, 4);
+    for (steps, quiet_guests, noisy_guests) in [(1_000, 1, 0), (30, 7, 10)] {
+        rig.play(steps, |rig, _| {
+            rig.admission.handle_work(rig.now, "quiet", quiet_guests * STEP);
+            rig.admission.handle_work(rig.now, "noisy", noisy_guests * STEP);
+        });
+    }
+    let precedences = ["quiet", "noisy"].map(|app| rig.admission.precedence(rig.now, app));
+    assert_eq!(precedences, [Precedence::Preferred, Precedence::Yielding]);
+}
+
+#[test]
 fn an_app_that_yields_wakes_only_a_few_programs_at_once() {
     let (mut rig, asleep) = (Rig::new(), Stage::Waiting { is_asleep: true, is_announced: false });
     rig.ask("quiet", Work { cores: 0.85, lasts: seconds(60), ..ANSWER }, 4);
