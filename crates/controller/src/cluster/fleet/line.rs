@@ -84,6 +84,10 @@ impl Program {
             || self.standbys().iter().any(|it| it.host == host && it.can_take_over(now))
     }
 
+    pub fn files_on(&self) -> impl Iterator<Item = Boot> + use<> {
+        self.waiting.files_on.into_iter().flatten()
+    }
+
     pub fn has_files_on(&self, host: Boot) -> bool {
         self.waiting.files_on.contains(&Some(host))
     }

@@ -30,6 +30,8 @@ const MOVES_PER_SOURCE_MAX: usize = 16;
 const MOVES_PER_DESTINATION_MAX: usize = 4;
 /// One with cores to spare takes more from a fuller one, since most of such a move is waiting for its source.
 const SHED_PER_DESTINATION_MAX: usize = 16;
+/// A rival that has the program's files is soon done, and must not wait for places that hopeless ones keep.
+const RACES_WITH_FILES_MAX: usize = 16;
 /// An executor that is being sent so many programs takes on none that has a standby already.
 const SEEDS_PER_DESTINATION_MAX: usize = 4;
 /// A wake mostly waits for a commit and for the store. Any number of timers may be due at once.
@@ -159,6 +161,11 @@ impl Case<'_> {
                 return may_stay && executor.unready().len() >= SEEDS_PER_DESTINATION_MAX;
             }
             Duty::Wake => return executor.waking().len() >= WAKES_PER_EXECUTOR_MAX,
+            Duty::Replica(Purpose::Race)
+                if self.program.is_some_and(|it| it.has_files_on(executor.boot)) =>
+            {
+                RACES_WITH_FILES_MAX
+            }
             // In an outage no race ends, and other moves must still find room.
             Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,
             Duty::Replica(Purpose::Move(Ending::Rebalanced)) => 1,

@@ -13,7 +13,7 @@ use driftwood_protocol::{Boot, ProgramId};
 
 use crate::cluster::fleet::{Executor, Fitness, Fleet, Program, Purpose};
 use crate::cluster::names::Names;
-use crate::cluster::placer::{Duty, Needs, Wish};
+use crate::cluster::placer::{Duty, Needs, Wish, place};
 
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
 
@@ -58,10 +58,10 @@ impl Races {
         self.0.remove(&id);
     }
 
-    /// Rivals for restores that have none, or only one that has stalled too.
+    /// Rivals for restores that have none, or only one that has stalled too. One that has the files need not wait for that.
     pub fn wishes(&self, fleet: &Fleet, now: Duration) -> Vec<Wish> {
-        let due = self.0.iter().filter(|(_, it)| it.next_race_at <= now && it.waits_for.is_some());
-        due.filter_map(|(&id, stall)| stall.wish(fleet.program(id)?, fleet, now)).collect()
+        let stalled = self.0.iter().filter(|(_, it)| it.waits_for.is_some());
+        stalled.filter_map(|(&id, stall)| stall.wish(fleet.program(id)?, fleet, now)).collect()
     }
 
     /// What has come of a wish.
@@ -96,16 +96,27 @@ impl Races {
 impl Stall {
     /// An executor that is overloaded or cut off itself is asked only if the stall goes on.
     fn wish(&self, program: &Program, fleet: &Fleet, now: Duration) -> Option<Wish> {
-        let may_race = program.replica.as_ref().is_none_or(|replica| replica.has_stalled)
-            && program.releasing.is_none()
+        let may_race = program.releasing.is_none()
             && !program.record.stopping
             && fleet.owner_of(program).is_some_and(Executor::is_healthy);
-        let fitness =
-            if now >= self.since + STALLED_AFTER { Fitness::CutOff } else { Fitness::Good };
-        may_race.then(|| {
-            let not = self.tried.iter().copied().chain(program.replica.as_ref().map(|it| it.host));
-            let needs = Needs { not: not.collect(), ..Needs::at_worst(fitness) };
+        let rival = program.replica.as_ref();
+        let wish = |only| {
+            let fitness =
+                if now >= self.since + STALLED_AFTER { Fitness::CutOff } else { Fitness::Good };
+            let not = self.tried.iter().copied().chain(rival.map(|it| it.host)).collect();
+            let needs = Needs { not, only, ..Needs::at_worst(fitness) };
             Wish::new(program, Duty::Replica(Purpose::Race), needs)
-        })
+        };
+        let is_hopeful = |host| program.has_files_on(host) || program.is_at_hand_on(host, now);
+        if !may_race || rival.is_some_and(|it| !it.has_stalled && is_hopeful(it.host)) {
+            return None;
+        }
+        // Nobody else could win while the store is out. A standby that can take over has later drafts.
+        let is_better =
+            |host: &Boot| program.is_at_hand_on(*host, now) && !self.tried.contains(host);
+        let holders = program.files_on().filter(|_| !program.record.standbys.iter().any(is_better));
+        let at_holder = holders.map(|it| wish(Some(it))).find(|it| place(it, fleet, now).is_ok());
+        let is_due = self.next_race_at <= now && rival.is_none_or(|it| it.has_stalled);
+        at_holder.or_else(|| is_due.then(|| wish(None)))
     }
 }

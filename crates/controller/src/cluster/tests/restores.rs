@@ -342,3 +342,29 @@ fn restores_that_wait_for_the_store_hold_up_no_program_whose_files_are_at_hand()
     let restores = world.restores_on("e0");
     assert_eq!((restores.len(), restores[8].program), (9, ids[59]));
 }
+
+#[test]
+fn stalled_restores_are_raced_at_once_where_their_files_are_whoever_else_is_trying() {
+    let mut world = World::with_programs(3, 3, 6);
+    let names = Vec::from_iter((0..6).map(|it| format!("p{it}")));
+    let drafts = Vec::from_iter(names.iter().map(|it| world.draft(it, 1)));
+    world.lose_all_executors();
+    for name in ["e0", "e1", "e2", "e3", "e4", "e5", "e6", "e7"] {
+        world.boot_slow(name);
+        (world.node(name).is_seeded_slowly, world.node(name).never_finishes_replicas) =
+            (true, true);
+        world.pass(secs(if name == "e0" { 30 } else { 0 }));
+    }
+    for id in world.restores_on("e0") {
+        world.report("e0", Report::Status(id, Status::Stalled("the checkpoint store".into())));
+    }
+    world.pass(secs(1));
+    assert!(names.iter().all(|it| world.owner(it) == "e0"));
+
+    world.boot("e8", "r0");
+    for (name, draft) in names.iter().zip(drafts) {
+        world.report("e8", leftover_chain(world.incarnation(name).program, draft));
+    }
+    world.pass(secs(1));
+    assert_eq!(world.load("e8"), 6);
+}
