@@ -30,9 +30,14 @@ They count at most a second for each time slice, or an outage of the journal wou
 
 **A timer for the backlog was built and taken out.** A sleeper would have forgotten it, so the program had to stay awake, and the runtime's tests rightly hold that every blocked program can sleep. A refusal now waits for the program's next input. In a flood that is the next request.
 
+## What an independent review found
+
+- **Eight long polls beside a background job refused everybody,** even the request that would cancel the job. We had noted that as a limit, and it was a regression. The host cannot know what a request will cost, so it now lets one more in as a *scout*, and the next when that is answered. In case the scout is a long poll too, another follows once nothing has begun or ended for 2 s. A flood whose requests take over 4 s each can therefore grow again, slowly.
+  Not counting requests that later ones have overtaken was rejected on paper: among a mixture of quick and heavy ones, no heavy one would count.
+- **A move forgot the flood.** Ten seconds of waiting requests came at once, in the 2 s for which the guest did not count as busy, and took 56 s. A guest that goes live owing eight answers now begins as flooded, until it blocks.
+
 ## What is left
 
 - A burst that a concurrent server accepts in its first 2 s is the program's own, up to its 256 streams. So are messages on open WebSockets.
 - Eight requests that each compute for over 2.5 s take the last of them past 30 s.
 - A parent's call, or a user who takes a connection up, is never refused. It waits behind refusable requests for up to 10 s, since serials must come in order.
-- A guest that computes in the background without ever blocking, and holds eight long polls, gets no ninth request.

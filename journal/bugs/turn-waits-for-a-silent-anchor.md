@@ -20,6 +20,12 @@ The call is in doubt, and keeps its key. The anchor is told to drop it when it i
 
 **Cost.** A pause of 27 to 30 s, or a refused link of over 24 s, breaks such a program's calls and raw connections there. The simulation excuses that for an anchor that an injected fault has kept from an executor for 23 s, where it used to ask for 30 s from everybody.
 
+## Idle connections
+
+The first fix broke every raw connection there, and an independent review showed a database's idle one being reset by a pause of 28.5 s, with nobody waiting. A raw connection now breaks only while the guest is blocked on it. "While a turn is under way" would not do, since a query for a WebSocket's message is no part of a turn.
+
 ## What is left
+
+A client that always reads its connection looks like one that awaits an answer. A guest that never blocks keeps its raw connections until the verdict.
 
 A guest that blocks in a write to a user at the silent anchor keeps its other users waiting, as it would natively.

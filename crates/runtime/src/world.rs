@@ -33,7 +33,7 @@ pub enum Input {
     /// keep waiting.
     AnchorAway(Boot),
     /// It has been unreachable for nearly as long as a user may stall, and a user at another anchor may be
-    /// waiting for it. All streams that the program has opened there break. Its own users keep waiting.
+    /// waiting for it. Effects there break, and so do raw connections that the guest waits on. Its own users keep waiting.
     AnchorOverdue(Boot),
     /// This anchor seems dead, or has been silent for some seconds. Answers that can be taken up
     /// again go on through the present route, and so do closed calls to children.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
+use driftwood_runtime::Program;
 
 use crate::{Anchor, Anchors, LinkId};
 
@@ -116,8 +117,15 @@ impl Attachments {
         self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_away)
     }
 
-    pub fn is_overdue(&self, anchor: Boot) -> bool {
+    /// Whether the program waits for an anchor that is overdue, while it has a user within reach.
+    pub fn must_give_up(&self, anchor: Boot, program: &Program) -> bool {
         self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_overdue)
+            && program.waits_for(anchor)
+            && program.has_user_at(|other| self.link(other).is_some())
+    }
+
+    pub fn has_any_to_give_up(&self, program: &Program) -> bool {
+        self.wanted.keys().any(|anchor| self.must_give_up(*anchor, program))
     }
 
     /// The link that frames may use. Frames from before it was there are covered by attaching.

@@ -296,7 +296,7 @@ impl Cluster {
         let full = named.filter_map(|id| self.fleet.programs().get(id));
         let full = full.filter(|it| it.record.outcome.is_none()).map(|it| &it.spec.name);
         Names::from_iter(BTreeSet::from_iter(full)).programs_are(
-            "turning users away, with no room for another connection: see those that are open with \
+            "turning users away, with no time for their requests, or no room for another connection: see those that are open with \
              `driftwood inspect NAME`; a program must accept each, and close it once its user has left",
         )
     }

@@ -7,7 +7,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{Error, Host, Instant, SocketId};
+use driftwood_protocol::{Boot, StreamId};
+
+use super::{Error, Host, Instant, Key, SocketId};
 use crate::format::{convert, stored};
 
 /// An operation that a call can wait for. It is ready when it would not block, even if it would
@@ -118,6 +120,20 @@ impl Host {
             *earliest = Some(earliest.map_or(value, |earliest| earliest.min(value)));
         }
         expired
+    }
+
+    /// A stream that may keep users waiting for `anchor`: an effect, or a raw connection that the guest is blocked on.
+    pub fn awaited_at(&self, anchor: Boot) -> Option<(StreamId, Key)> {
+        let is_for = |key, interest: &Interest| match *interest {
+            Interest::Read(it)
+            | Interest::More(it, _)
+            | Interest::Write(it)
+            | Interest::Dial(it) => self.net.is_socket_of(it, key),
+            Interest::Accept | Interest::Stdin => false,
+        };
+        self.net
+            .streams
+            .outgoing_at(anchor, |key| self.wait.interests.iter().any(|it| is_for(key, it)))
     }
 
     /// Whether the guest could get any further, were it run.

@@ -24,6 +24,9 @@ use crate::record::Record;
 /// or an approval is blocked, and so gets every request.
 const BUSY_FOR: Duration = Duration::from_secs(2);
 const UNANSWERED_MAX: usize = 8;
+/// Those may be long polls, and the next request quick. So one more at a time is let in as a scout, and another
+/// whenever nothing has begun or ended for this long.
+const SCOUT_AFTER: Duration = Duration::from_secs(2);
 /// If a guest that could run has not for longer, the journal or the machine has stalled. That refuses nobody.
 const SLICE_COUNTS_MAX: Duration = Duration::from_secs(1);
 
@@ -39,11 +42,39 @@ pub(super) struct Flood {
     /// Who was first in the backlog, and when the guest last took such a one.
     first: Option<StreamId>,
     accepted_at: Option<Duration>,
+    scout: Option<StreamId>,
+    /// How many answers a flooded guest owed at the last look, and since when it has.
+    owed: (usize, Duration),
 }
 
 impl Flood {
+    /// For a guest that goes live. All who waited for its last incarnation are about to come at once.
+    pub fn new(host: &Host) -> Self {
+        match host.net.streams.unanswered_count() {
+            0..UNANSWERED_MAX => Self::default(),
+            _ => Self { now: BUSY_FOR, busy_since: Some(Duration::ZERO), ..Self::default() },
+        }
+    }
+
     /// Whether `input` opens a request that must stay in the inbox.
-    pub fn keeps_back(&self, input: &Input, host: &Host) -> bool {
+    pub fn keeps_back(&mut self, input: &Input, host: &Host) -> bool {
+        if !self.is_one_too_many(input, host) {
+            return false;
+        }
+        let streams = &host.net.streams;
+        let count = streams.unanswered_count();
+        if count != self.owed.0 {
+            self.owed = (count, self.now);
+        }
+        let waits = self.scout.is_some_and(|it| streams.owes_answer(it))
+            && self.now < self.owed.1 + SCOUT_AFTER;
+        if !waits {
+            self.scout = request_in(input, host);
+        }
+        waits
+    }
+
+    fn is_one_too_many(&self, input: &Input, host: &Host) -> bool {
         request_in(input, host).is_some()
             && self.busy_since.is_some_and(|since| self.now >= since + BUSY_FOR)
             && host.exit_code().is_none()
@@ -71,6 +102,9 @@ impl Recorder {
         let passed = uptime.saturating_sub(flood.looked_at.replace(uptime).unwrap_or(uptime));
         flood.now += if is_busy { passed.min(SLICE_COUNTS_MAX) } else { passed };
         flood.busy_since = is_busy.then(|| flood.busy_since.unwrap_or(flood.now));
+        if flood.scout.is_some() && host.net.streams.unanswered_count() != flood.owed.0 {
+            flood.owed = (host.net.streams.unanswered_count(), flood.now);
+        }
         if flood.first.is_some() && flood.first != host.net.streams.unaccepted().next() {
             flood.accepted_at = Some(flood.now);
         }
@@ -97,7 +131,7 @@ impl Recorder {
         let mut refused = Vec::from_iter(streams.unaccepted().filter(|id| flood.is_overdue(*id)));
         // A program takes a lower serial for a repeat, so nobody is refused ahead of a connection that stays.
         let opens = waiting.iter().filter(|it| matches!(it, Input::Frame(_, Frame::Open(_))));
-        let kept = opens.take_while(|it| flood.keeps_back(it, host));
+        let kept = opens.take_while(|it| flood.is_one_too_many(it, host));
         refused.extend(
             (kept.filter_map(|it| request_in(it, host))).take_while(|id| {
                 are_too_large || flood.now >= flood.arrivals[id] + FLOODED_WAIT_MAX

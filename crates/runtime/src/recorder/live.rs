@@ -45,7 +45,7 @@ impl Recorder {
             unsynced: false,
             stint: Default::default(),
             burst: Default::default(),
-            flood: Default::default(),
+            flood: super::flood::Flood::new(&self.state.host),
             stillness: None,
             trial: None,
             turns: Watch::new(self.state.host.net.streams.writes_to_users()),
@@ -325,7 +325,8 @@ impl Recorder {
 
     /// The streams end as they would if the anchor had died.
     fn give_up_outgoing(&mut self, anchor: Boot) {
-        while let Some(reset) = self.state.host.net.streams.give_up_outgoing(anchor) {
+        while let Some((id, key)) = self.state.host.awaited_at(anchor) {
+            let reset = self.state.host.net.streams.take_from(id, key);
             self.admit_own(Record::Network(reset));
         }
     }

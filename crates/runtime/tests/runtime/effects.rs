@@ -134,7 +134,13 @@ fn what_a_program_has_opened_at_an_overdue_anchor_breaks_and_its_users_there_sta
         guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
         guest.program.deliver(Input::AnchorOverdue(ANCHOR));
         assert!(guest.read(once).unwrap().starts_with("HTTP/1.1 424"));
-        assert!([streaming, raw].iter().all(|fd| guest.read(*fd).is_err_and(|it| it != AGAIN)));
+        assert!(guest.read(streaming).is_err_and(|it| it != AGAIN));
+        assert_eq!(guest.read(raw), Err(AGAIN), "nobody waits for it");
+        guest.call("fd_fdstat_set_flags", &[raw, 0], b"").unwrap();
+        guest.start_read(raw);
+        assert!(guest.finish_read().is_none() && guest.program.waits_for(ANCHOR));
+        guest.program.deliver(Input::AnchorOverdue(ANCHOR));
+        assert_eq!(guest.finish_read(), Some(Err(RESET)));
         assert!(guest.peers.keys().all(|it| it.anchor == ANCHOR), "something was sent again");
         assert_eq!(guest.peer(user).final_frame, None);
         assert_eq!(guest.program.attach(ANCHOR).streams.len(), 1);

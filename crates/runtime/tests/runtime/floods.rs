@@ -44,36 +44,67 @@ fn is_admitted(rig: &Rig, user: StreamId) -> bool {
     rig.program.attach(ANCHOR).streams.iter().any(|it| it.serial == user.serial)
 }
 
+fn end(rig: &mut Rig, user: StreamId) {
+    rig.program.deliver(Input::Frame(user, Frame::Reset(Failure::PeerLost)));
+}
+
 #[test]
 fn a_flooded_guest_gets_a_request_for_each_that_ends_and_the_rest_are_refused_unseen() {
     let rig = &mut busy_guest();
     work_for(rig, 3 * SECOND);
-    let users = Vec::from_iter((0..20).map(|_| rig.connect_user()));
+    let users = Vec::from_iter((0..30).map(|_| rig.connect_user()));
     let admitted = |rig: &Rig| users.iter().filter(|it| is_admitted(rig, **it)).count();
-    work_for(rig, FLOODED_WAIT_MAX / 2);
-    assert_eq!(admitted(rig), 8);
-    rig.program.deliver(Input::Frame(users[0], Frame::Reset(Failure::PeerLost)));
     work_for(rig, SECOND);
-    assert!(is_admitted(rig, users[8]) && !is_admitted(rig, users[9]));
-    assert!(users.iter().all(|it| rig.peer(*it).final_frame.is_none()));
-
+    for (ended, user) in users.iter().enumerate().take(9) {
+        assert!((8..=9).contains(&admitted(rig)), "{} after {ended}", admitted(rig));
+        assert!(users.iter().all(|it| rig.peer(*it).final_frame.is_none()));
+        end(rig, *user);
+        work_for(rig, SECOND);
+    }
     let later = rig.connect_user();
-    work_for(rig, FLOODED_WAIT_MAX / 2);
-    assert!(users[9..].iter().all(|it| rig.peer(*it).final_frame == REFUSAL));
-    assert_eq!((rig.peer(later).final_frame.clone(), admitted(rig)), (None, 8));
+    work_for(rig, FLOODED_WAIT_MAX - 9 * SECOND);
+    assert!(users[19..].iter().all(|it| rig.peer(*it).final_frame == REFUSAL));
+    assert_eq!(rig.peer(later).final_frame, None);
     // No successor takes a refused request for a new one.
-    assert_eq!(rig.replay_on(&rig.code).unwrap().attach(ANCHOR).accepted, 20);
+    assert!(rig.replay_on(&rig.code).unwrap().attach(ANCHOR).accepted >= 30);
+}
+
+#[test]
+fn quick_requests_reach_a_busy_guest_that_holds_many_long_polls() {
+    let rig = &mut busy_guest();
+    (0..20).for_each(|_| _ = rig.connect_user());
+    work_for(rig, 3 * SECOND);
+    for _ in 0..5 {
+        let quick = rig.connect_user();
+        work_for(rig, SECOND);
+        assert!(is_admitted(rig, quick));
+        end(rig, quick);
+    }
+    let [poll, quick] = [(); 2].map(|()| rig.connect_user());
+    work_for(rig, 4 * SECOND);
+    assert!(is_admitted(rig, poll) && is_admitted(rig, quick));
+}
+
+#[test]
+fn a_flooded_guest_is_still_flooded_after_a_move() {
+    let rig = &mut busy_guest();
+    (0..8).for_each(|_| _ = rig.connect_user());
+    work_for(rig, SECOND);
+    rig.crash(SECOND);
+    let users = Vec::from_iter((0..20).map(|_| rig.connect_user()));
+    work_for(rig, SECOND);
+    assert_eq!(users.iter().filter(|it| is_admitted(rig, **it)).count(), 1);
 }
 
 #[test]
 fn a_stall_of_a_flooded_guest_refuses_nobody() {
     let rig = &mut busy_guest();
     work_for(rig, 3 * SECOND);
-    let users = Vec::from_iter((0..9).map(|_| rig.connect_user()));
+    let users = Vec::from_iter((0..20).map(|_| rig.connect_user()));
     work_for(rig, SECOND);
     rig.world.advance(STALL_MAX);
     work_for(rig, SECOND);
-    assert!(!is_admitted(rig, users[8]) && rig.peer(users[8]).final_frame.is_none());
+    assert!(!is_admitted(rig, users[19]) && rig.peer(users[19]).final_frame.is_none());
 }
 
 #[test]

@@ -490,8 +490,8 @@ impl Live {
         }
         self.phase = match step? {
             Step::Yielded => Phase::Runnable,
-            // It has just closed one, and nothing else may ever wake it to move that.
-            Step::Blocked { .. } | Step::Exited(_) if self.has_request_to_move(program) => {
+            // It has just closed one, or begun to wait on one, and nothing else may ever wake it for that.
+            Step::Blocked { .. } | Step::Exited(_) if self.has_stream_to_withdraw(program) => {
                 Phase::Runnable
             }
             step => Phase::Resting(step),
@@ -513,9 +513,11 @@ impl Live {
         }
     }
 
-    fn has_request_to_move(&self, program: &Program) -> bool {
+    fn has_stream_to_withdraw(&self, program: &Program) -> bool {
         let is_in_doubt = |anchor| self.attachments.is_in_doubt(anchor);
-        !self.is_withholding() && program.anchors_of_movable_requests().into_iter().any(is_in_doubt)
+        !self.is_withholding()
+            && (program.anchors_of_movable_requests().into_iter().any(is_in_doubt)
+                || self.attachments.has_any_to_give_up(program))
     }
 
     /// Passes on the program's records, and then its output.
@@ -555,9 +557,7 @@ impl Live {
             if self.attachments.is_in_doubt(anchor) {
                 program.deliver(Input::AnchorInDoubt(anchor));
             }
-            if self.attachments.is_overdue(anchor)
-                && program.has_user_at(|other| self.attachments.link(other).is_some())
-            {
+            if self.attachments.must_give_up(anchor, program) {
                 program.deliver(Input::AnchorOverdue(anchor));
             }
         }

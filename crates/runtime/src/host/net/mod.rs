@@ -328,6 +328,10 @@ impl Net {
         self.streams.forget_children_behind();
     }
 
+    pub(super) fn is_socket_of(&self, socket: SocketId, key: Key) -> bool {
+        matches!(self.sockets.get(&socket), Some(Socket::Stream(its)) if *its == key)
+    }
+
     /// Whether the host has opened `socket` to ask for the guest's state, or to give it one.
     pub fn is_state_call(&self, socket: SocketId) -> bool {
         let Some(Socket::Stream(key)) = self.sockets.get(&socket) else { return false };

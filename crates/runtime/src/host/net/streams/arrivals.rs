@@ -103,10 +103,16 @@ impl Streams {
         self.withdraw(key)
     }
 
-    /// Takes any one stream that the program has opened away from `anchor`.
-    pub fn give_up_outgoing(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
-        let (serial, key) = self.placed_at(anchor).find(|it| matches!(it.0, Serial::Egress(_)))?;
-        Some(self.take_from(StreamId { anchor, serial }, key))
+    /// One of the streams that the program has opened at `anchor`. A raw one counts only if it `is_awaited`.
+    pub(in crate::host) fn outgoing_at(
+        &self,
+        anchor: Boot,
+        is_awaited: impl Fn(Key) -> bool,
+    ) -> Option<(StreamId, Key)> {
+        let mut outgoing = self.placed_at(anchor).filter(|it| matches!(it.0, Serial::Egress(_)));
+        let (serial, key) =
+            outgoing.find(|(_, key)| !self.get(*key).is_raw() || is_awaited(*key))?;
+        Some((StreamId { anchor, serial }, key))
     }
 
     /// Takes a stream away from its anchor, if the route leads to another.
@@ -115,7 +121,7 @@ impl Streams {
         self.has_route_around(id.anchor).then(|| self.take_from(id, key))
     }
 
-    fn take_from(&mut self, id: StreamId, key: Key) -> Arrival<'static> {
+    pub fn take_from(&mut self, id: StreamId, key: Key) -> Arrival<'static> {
         // A child that is left with half a call would refuse the next attempt.
         let is_for_child = self.get(key).is_for_child();
         let frame = if is_for_child { Frame::Release } else { Frame::Reset(Failure::Aborted) };

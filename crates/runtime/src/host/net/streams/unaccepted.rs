@@ -24,6 +24,10 @@ impl Streams {
         self.all.values().filter(|it| it.opening.is_none() && it.is_unanswered()).count()
     }
 
+    pub fn owes_answer(&self, id: StreamId) -> bool {
+        self.key_of(id).is_some_and(|key| self.get(key).is_unanswered())
+    }
+
     pub(super) fn turn_away(&mut self, anchor: Boot, serial: u64) -> Result<(), InvalidArrival> {
         let id = StreamId { anchor, serial: Serial::Ingress(serial) };
         let refusal = Frame::Reset(Failure::Unreachable);
