@@ -10,4 +10,4 @@
 
 Counting files in the score, as the review first proposed, would not have been enough, since standbys are asked before any score. Letting the owner page in from such an executor would save the first 8 s too, but needs its list of lenders restated, and was not built.
 
-**Test.** `stalled_restores_are_raced_at_once_where_their_files_are_whoever_else_is_trying`.
+**Test.** `stalled_restores_are_raced_at_once_where_their_files_are_whoever_else_is_trying`. The review's case then had a longest wait of 7.9 s.
