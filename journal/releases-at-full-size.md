@@ -37,7 +37,7 @@ C has one app, so each line is one command. The fatal release lets each agent fi
 That is 0.54 s for each program. C has 16 places, and so took 0.48 s for each, of which 0.45 s was CPU. A program costs about what it did, and the gain is in the places, which were widened after that run.
 Half the cores were still idle, so more places for larger executors should gain more. That was not tried, since the aim is met four times over.
 
-**`--rewind` took 51 GB of disk,** where the other rollback took none, and 1.0 s of CPU for each program. The likely cause is that the rewound program and the fork which keeps its later turns each get a whole checkpoint of their own, with copies on their holders. That was not confirmed.
+**`--rewind` took 51 GB of disk,** where the other rollback took none, and 1.0 s of CPU for each program. The likely cause is that the rewound program and the fork which keeps its later turns each get a whole checkpoint of their own, with copies on their holders. That was wrong: [each rewound program stored its whole interpreter](bugs/a-fork-stored-its-interpreter.md).
 
 ## Canaries
 

@@ -12,3 +12,16 @@ With 30 agents, the rewind still added 1,504 MB, or 50 MB for each. A listing of
 **Tests.** `a_new_base_holds_every_page_that_has_left_the_baseline_and_no_other`, and the random sequences of `image/tests/image/oracle.rs`, which rebase and restore. The first was not run without the fix.
 
 **Cost.** A byte for each page of the initial memory, and one more pass over a checkpoint's index at each restore.
+
+## What `rollback --rewind` takes now
+
+These are TypeScript agents of the template, from `benchmarks/upgrades` with the forgetful release, on four executors with the embedded stores. Each ran once. The sizes are of the cluster's whole folder, 40 s after the release and again once they had settled after the rollback.
+
+| | Agents | The store grew by | Executors' files grew by | For each agent |
+|---|---|---|---|---|
+| Before this fix | 30 | 417 MB | 1,092 MB | 50 MB |
+| After | 100 | 140 MB | -160 MB | -0.2 MB, of which the store 1.4 MB |
+
+Holders give up the bad code's chain, so they need less than before. In samples 10 s apart the total never rose above where it began. 1,000 agents were not run, since they need over 13 GB before the rollback, on a disk that others shared. At this rate the store grows by 1.4 GB, where the aim was 5.1.
+
+Within 20 s of `rm`, the store and the executors had no file of any program, and no object was under the old key. Idle executors' logs kept that for longer than this run waited. In a run with six programs, `key retire` succeeded about four and a half minutes after `rm`.
