@@ -24,7 +24,7 @@ Not tried: a whole `key retire`, a backup that 0.5.0 made, and records near thei
 
 | Check | What it let pass | What it does now | What that showed |
 |---|---|---|---|
-| The simulation's `without_damaged_histories` | Any lost segment or point in any scenario, a history that is not being kept, and losses of programs whose names do not begin with `p` | It takes each lost object from the saved records. A fault must have struck that very one. For a way back's layer, that must have been after a reading that followed its upgrade, and not while it was the refuge. | [Holders gave up a way back long after it had been read](bugs/a-way-back-is-lost-with-a-damaged-checkpoint.md#it-was-read-too-early). |
+| The simulation's `without_damaged_histories` | Any lost segment or point in any scenario, a history that is not being kept, and losses of programs whose names do not begin with `p` | It takes each lost object from the saved records. A fault must have struck that very one. For a way back's layer, that must have been after a reading that followed its upgrade, and not while it was in the refuge and in no earlier way back. | [Holders gave up a way back long after it had been read](bugs/a-way-back-is-lost-with-a-damaged-checkpoint.md#it-was-read-too-early). |
 | `replay` of a left fork, in `interface/rewinds.rs` | A copied past that lacks its fatal turn | `trace` must show the fatal input. Such a fork records how many chunks its past has, and `replay` fails if there are fewer. | Executors did not compare that count either, for any fork or rewind, and would have begun a short past at an earlier moment. They now refuse. No case of it is known. |
 | The simulation's scenario for a damaged way back | It never went back | It rewinds across both upgrades at the end. | Nothing. |
 

@@ -26,7 +26,7 @@ That was expected to fail, and with the fix it still did, in 6 of 20 seeds: its 
 The simulation excused any lost history of a program that had any damage. Once it [excused only the object that a fault had struck](../reviews-of-the-changes-for-speed.md#checks-that-were-too-loose), seed 2 of `ChangesAmidDamage` showed a second loss.
 The way back was read at once, and the store lost it a moment later. Holders still had it as the refuge, and gave that up at the new code's second checkpoint, which in a real cluster is minutes later, without another look.
 
-The reading now waits until the refuge has gone, so it is the last thing before holders let go. It is still one reading for each upgrade. `a_way_back_is_read_in_the_store_only_when_executors_are_about_to_give_it_up` has the case.
+The reading now waits until the refuge has gone from the saved record, so it is the last thing before holders let go. A first version went by the leader's own record, and the same seed found the moment between the two. It is still one reading for each upgrade. `a_way_back_is_read_in_the_store_only_when_executors_are_about_to_give_it_up` has the case.
 
 ## What is left
 

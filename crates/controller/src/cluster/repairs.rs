@@ -3,13 +3,13 @@
 use driftwood_protocol::audit::{Findings, Object, Subject};
 use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::holding::{Leftover, Moment};
-use driftwood_protocol::{Boot, Layer, Position, ProgramId};
+use driftwood_protocol::{Boot, Checkpoint, Layer, Position, ProgramId};
 
 use super::audit::{Audit, Decision, Facts, Wait};
 use super::fleet::Program;
 use super::policies::wakes;
 use super::{Cluster, Output};
-use crate::records::Key;
+use crate::records::{Key, ProgramRecord};
 use crate::view::Ending;
 
 impl Cluster {
@@ -205,14 +205,19 @@ impl Cluster {
     /// Has the store's copies of the program's new ways back read, once those are saved. Returns whether any is not.
     pub(super) fn have_ways_back_read(&mut self, id: ProgramId) -> bool {
         let Some(Program { record, saved, .. }) = self.fleet.program(id) else { return false };
-        let mut has_unsaved = false;
         // Holders keep the refuge anyway, and the reading is to be the last thing before they let go.
-        let refuge = record.history.refuge.as_ref().map(|it| &it.lineage);
-        let held = refuge.map(|it| it.parent.as_ref().map_or(&it.checkpoint, |it| &it.checkpoint));
-        let unread = record.archive.unread_ways_back(id).filter(|it| Some(it.1) != held);
+        let is_refuge = |record: &ProgramRecord, checkpoint: &Checkpoint| {
+            let mut refuge = record.history.refuge.iter().map(|it| &it.lineage);
+            refuge.any(|it| {
+                it.parent.as_ref().map_or(&it.checkpoint, |it| &it.checkpoint) == checkpoint
+            })
+        };
+        let mut has_unsaved = false;
+        let unread = record.archive.unread_ways_back(id).filter(|it| !is_refuge(record, it.1));
         for unread @ (of, checkpoint) in unread {
-            let is_saved =
-                saved.iter().any(|it| it.archive.unread_ways_back(id).any(|it| it == unread));
+            let is_saved = saved.iter().any(|it| {
+                it.archive.unread_ways_back(id).any(|it| it == unread) && !is_refuge(it, checkpoint)
+            });
             let wait = checkpoint.layers.last().map(|top| Wait::WayBack(id, top.moment()));
             if let Some(wait) = wait.filter(|it| is_saved && !self.audit.is_waiting(of, *it)) {
                 self.audit.wait(Subject::Program(of), wait, self.now);

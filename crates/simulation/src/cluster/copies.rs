@@ -201,12 +201,14 @@ impl Cluster {
         self.expect_revocations(&key);
         for (id, history) in self.histories() {
             let refuge = history.refuge.filter(|it| it.old_code.is_some());
-            if refuge
-                .iter()
-                .flat_map(|it| &it.lineage.checkpoint.layers)
-                .any(|it| it.key(id) == key)
-            {
-                self.history().subject(id).damaged_in_refuge.push(key.clone());
+            let mut layers = refuge.iter().flat_map(|it| &it.lineage.checkpoint.layers);
+            let Some(layer) = layers.find(|it| it.key(id) == key) else { continue };
+            // One with inherited files is also part of an earlier way back, which only the store has.
+            let mut history = self.history();
+            let subject = history.subject(id);
+            let mut later = subject.upgrades.iter().map(|it| it.0).filter(|it| *it >= layer.epoch);
+            if later.next().is_none_or(|first| later.all(|it| it == first)) {
+                subject.damaged_in_refuge.push(key.clone());
             }
         }
         self.objects.damage(&key, is_lost);

@@ -176,7 +176,11 @@ impl Cluster {
         let source = program.old_code_of(&then.uid).flatten().map(OldCode::source);
         let then = &Spec { code_revision: then.code_revision.or(source), ..then.clone() };
         let hands_back = aim.left_by(then).is_some() && aim.takes_state_of(program);
-        let overrides = aim.overrides(due == Due::RewindUpgrade);
+        let mut overrides = aim.overrides(due == Due::RewindUpgrade);
+        // Older code keeps the limits of its hand-over, even if a withdrawn revision repeats those.
+        if due == Due::RewindUpgrade && !aim.target.app.has_code_of(then) {
+            overrides.limits = aim.rollout.serial;
+        }
         let spec = aim.spec_after_rewind(program, then, hands_back);
         Some(Comeback { spec, overrides, hands_back })
     }

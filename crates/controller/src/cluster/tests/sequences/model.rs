@@ -139,7 +139,10 @@ impl Model {
     pub fn give_limits(&mut self) {
         let (revision, memory) = (self.app.current, self.app.releases[self.app.current].memory);
         for guest in self.guests.values_mut() {
-            guest.seen.memory = memory;
+            // What it has been given stays, even if this command is withdrawn.
+            if std::mem::replace(&mut guest.seen.memory, memory) != memory {
+                guest.keep_limits(0);
+            }
             guest.wishes.iter_mut().for_each(|it| it.later_limits = Some((revision, memory)));
         }
     }
