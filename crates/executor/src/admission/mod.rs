@@ -363,7 +363,7 @@ impl Admission {
                 self.contention.handle_wake(name);
             }
         }
-        let first = self.lines().next().map(|it| self.room.lack(&it.appetite, true));
+        let first = self.lines().next().map(|it| self.room.lack(&it.appetite, true, false));
         let has_line = first.is_some() || self.lodging.has_line();
         self.line_since = has_line.then(|| self.line_since.unwrap_or(now));
         let first = self.lodging.is_short(now).then_some(Some(Shortage::Memory)).or(first);
@@ -377,10 +377,11 @@ impl Admission {
     fn next(&self, now: Duration) -> Option<ProgramId> {
         let tickets = self.waiting_apps.iter().filter_map(|name| {
             let app = &self.apps[name];
-            if app.is_at_limit() || self.room.lack(&app.appetite, false).is_some() {
+            let is_preferred = self.precedence(now, name) == Precedence::Preferred;
+            if app.is_at_limit() || self.room.lack(&app.appetite, false, is_preferred).is_some() {
                 return None;
             }
-            let may_wake = self.room.lack(&app.appetite, true).is_none()
+            let may_wake = self.room.lack(&app.appetite, true, is_preferred).is_none()
                 && (self.room.has_few_wakes(&app.appetite)
                     || self.precedence(now, name) != Precedence::Yielding);
             let is_awake =

@@ -154,7 +154,8 @@ impl Room {
     }
 
     /// What keeps a turn of `app` from beginning. Waking its program would take memory.
-    pub fn lack(&self, app: &Appetite, is_asleep: bool) -> Option<Shortage> {
+    /// One that `is_preferred` gets the cores first, so the load is no measure of what is left for it.
+    pub fn lack(&self, app: &Appetite, is_asleep: bool, is_preferred: bool) -> Option<Shortage> {
         let burst = BURST_PER_CORE * self.cores as f64 + 2.0 * self.usual_young;
         let is_modest = app.cores() + app.cores_per_turn() <= MODEST_SHARE * self.share(app);
         match () {
@@ -163,7 +164,7 @@ impl Room {
             () if !self.journal.has_room(self.sampled_at, self.places) => Some(Shortage::Journal),
             () if self.conditions.is_short_of_memory && is_asleep => Some(Shortage::Memory),
             () if is_modest => None,
-            () => (f64::from(self.young) >= burst || self.load() >= FULL_LOAD)
+            () => (f64::from(self.young) >= burst || !is_preferred && self.load() >= FULL_LOAD)
                 .then_some(Shortage::Cores),
         }
     }

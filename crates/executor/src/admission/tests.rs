@@ -311,6 +311,20 @@ fn a_quiet_app_that_a_burst_has_left_behind_is_preferred_though_all_its_guests_a
 }
 
 #[test]
+fn a_preferred_app_gets_its_turns_on_full_cores_however_much_of_them_it_uses() {
+    for (quiet_guests, waiting) in [(4, 0), (30, 4)] {
+        let (mut rig, heavy) = (Rig::new(), Work { cores: 1.5, lasts: seconds(60), ..ANSWER });
+        rig.ask("quiet", heavy, 4);
+        rig.play(40, |rig, _| {
+            rig.admission.handle_work(rig.now, "quiet", quiet_guests * STEP);
+            rig.admission.handle_work(rig.now, "noisy", 30 * STEP);
+        });
+        rig.ask("quiet", heavy, 4);
+        assert_eq!(rig.admission.counts("quiet").1, waiting);
+    }
+}
+
+#[test]
 fn an_app_that_yields_wakes_only_a_few_programs_at_once() {
     let (mut rig, asleep) = (Rig::new(), Stage::Waiting { is_asleep: true, is_announced: false });
     rig.ask("quiet", Work { cores: 0.85, lasts: seconds(60), ..ANSWER }, 4);

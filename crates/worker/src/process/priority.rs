@@ -40,6 +40,9 @@ const TIME_PER_FAVOUR: u32 = 10;
 /// would outrun its drafts on a starved machine, and a failover would have all that to replay.
 const SLOW_CAPTURE: Duration = Duration::from_secs(1);
 
+/// A guest that computes, and has had input within this time, is catching up with it.
+const FED_FOR: Duration = Duration::from_millis(250);
+
 const STARVED_FOR: Duration = Duration::from_secs(60);
 
 /// Times are the machine's uptime.
@@ -51,6 +54,7 @@ pub struct Priority {
     /// When all the favour that it has had will have been earned.
     paid_off_at: Duration,
     starved_until: Duration,
+    fed_until: Duration,
     precedence: Precedence,
     /// What the guest's thread was last given, if it has been given any.
     niceness: Option<i32>,
@@ -106,6 +110,10 @@ impl Priority {
         self.precedence = precedence;
     }
 
+    pub fn handle_input(&mut self, now: Duration) {
+        self.fed_until = now + FED_FOR;
+    }
+
     /// The guest's thread has had to wait long for a core.
     pub fn handle_long_wait(&mut self, now: Duration) {
         // A slice that could not be ended may have lowered the thread meanwhile.
@@ -129,8 +137,11 @@ impl Priority {
             State::Usual | State::Favoured(_) if has_credit => State::Favoured(now),
             _ => State::Spent,
         };
+        let is_catching_up = self.precedence == Precedence::Preferred && now < self.fed_until;
         let niceness = match (self.state, self.weighs_more(now)) {
             (State::Restoring, _) => return None,
+            // With less weight than it had when it fell behind, it would only fall further.
+            _ if is_catching_up && !is_ahead => FAVOURED_NICENESS,
             (State::Favoured(_), _) if self.precedence == Precedence::Yielding => {
                 YIELDING_FAVOURED_NICENESS
             }
@@ -213,6 +224,20 @@ mod tests {
                     < niceness(Precedence::Yielding, is_computing)
             );
         }
+    }
+
+    #[test]
+    fn a_preferred_guest_keeps_its_weight_while_it_is_behind_with_its_input() {
+        let (mut priority, mut niceness) = (Priority::default(), None);
+        priority.handle_restored(Duration::ZERO);
+        priority.set_precedence(Precedence::Preferred);
+        for (ms, is_fed) in (0..6_000).map(|ms| (ms, ms < 5_000)) {
+            let now = Duration::from_millis(ms);
+            is_fed.then(|| priority.handle_input(now));
+            niceness = priority.poll_niceness(now, true).or(niceness);
+            assert!(!is_fed || niceness == Some(FAVOURED_NICENESS), "at {ms} ms");
+        }
+        assert_eq!(niceness, Some(STARVED_GREEDY_NICENESS));
     }
 
     #[test]
