@@ -19,7 +19,7 @@ Such a rewind dropped the files without naming them. A replay can list them only
 | A note for each file in a history's index, as calls have | The plan at first. It names nothing across a gap, such as the one after a way back, and needs a count in the host anyway. |
 | **The host counts the files, and remembers the last 16** | Chosen. The end's list less the moment's is what goes, whatever is kept between them. It passes to new code with the files. |
 
-The moment is replayed once more only if a file has come since the turn before it. The command prints the paths and counts the rest, and `events` has the count, which is how a rollback tells of it.
+The moment is replayed once more only if a file has come since the turn before it, or if it was left behind. A first version compared with the first turn that the rewind discards, and a review showed that an earlier rewind may have skipped the numbers between. The command prints the paths and counts the rest, and `events` has the count, which is how a rollback tells of it.
 
 **Test.** `a_rewind_names_the_files_of_cp_that_it_discards_and_no_others`, which was expected to fail in a simpler form, and `the_files_since_a_moment_are_all_counted_and_the_last_are_named`.
 

@@ -270,7 +270,13 @@ fn a_rewind_names_the_files_of_cp_that_it_discards_and_no_others() -> Result<()>
     deploy(&cluster, "env.CODE = '2'\n[history]\nkeep = '1h'")?;
     cluster.cli(&["upgrade", "a"])?;
     copy("a:/tmp/receipt")?;
-    await_state(&cluster, "a", "sleeping")?;
+    user.ask("count")?;
+    let last = last_turn(&cluster, "a")?.to_string();
+    for (before, files) in
+        [(&*last, json!([])), ("upgrade", json!(["/tmp/receipt"])), (&last, json!([]))]
+    {
+        assert_eq!(json_of(&cluster, &["rewind", "a", "--before", before])?["files"], files);
+    }
     let told = cluster.cli(&["rewind", "a", "--before", &discarded])?;
     assert!(told.contains("since then:\n  /tmp/invoice\n  /tmp/receipt\n"), "{told}");
     Ok(())

@@ -22,7 +22,13 @@ impl Restorer {
         // A moment from before it was forked has its parent's alarms, which are dropped.
         let has_doubts = found.carried.firings.forgotten_ms > 0 && period.spec.id == review.spec.id;
         let next = TurnNumber(end.carried.last_turn.saturating_add(1));
-        if !has_doubts && !end.placed.may_follow(found.turns.map_or(next, |it| it.first)) {
+        // A life that was left behind may lack files of any age.
+        let first = if found.is_left_behind {
+            TurnNumber(0)
+        } else {
+            found.skipped.map_or(next, |it| it.first)
+        };
+        if !has_doubts && !end.placed.may_follow(first) {
             return Ok(());
         }
         let then = self.sight(&Period { until: found.chunks, ..period.clone() }, None).await?;
