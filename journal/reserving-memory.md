@@ -15,7 +15,7 @@ They are one state machine on each executor, `admission/lodging`. It goes by the
 
 | | |
 |---|---|
-| **Every wake, start and restore claims its memory before its worker starts.** | A sleeper's size is what it last had, or what its checkpoint says. A program with no checkpoint is taken to be like its app's last start there. |
+| **Every wake, start and restore claims its memory before its worker starts.** | A sleeper's size is that of its heap in its last capture, [without its files](bugs/a-sleeper-claimed-its-whole-workspace.md). A program with no checkpoint is taken to be like its app's last start there. |
 | **A reservation lasts** until the guest has rested for 100 ms or has run for 2 s, and a measurement has begun after that. | From 40% on, memory is measured up to ten times a second, within 2% of a core. |
 | **Claims may fill 80%,** or 90% if they are few, or of an app that has under its share. | From 80% the leader takes an executor for overloaded, and from 85% it moves programs in use. A storm must not cause either. |
 | **Idle programs sleep at once** while the count, the reservations and the claims are over 70%. | Idle means outside a turn, with no timer within 5 s, and unused for as long as it had been in use, between 0.5 and 2 s. The longest idle goes first. |
@@ -75,7 +75,7 @@ A second run had waits of 1.6 and 14.0 s, and under 180 MiB. No executor was evi
 - An executor whose sleepers would not all fit has each new request ask first, which is one more round trip between anchor and executor.
 - Above 70%, a program whose user pauses for over 2 s may have to be woken, where it used to stay for 20 s.
 - A timer or a tool's answer for a sleeper can now wait, for memory alone.
-- A guest that touches little of a large heap is reserved for in full, for a moment.
+- A guest that touches little of a large heap is reserved for in full, and waits until all of it would fit.
 
 ## What is left
 

@@ -195,7 +195,11 @@ impl Layers {
     /// State that cannot be read is left for a worker, which will say what is wrong with it.
     pub async fn sleeper(&self, spec: &Arc<Spec>, top: &image::Layer) -> Option<Box<Sleeper>> {
         let (spec, top) = (spec.clone(), top.clone());
-        let read = move || Sleeper::new(&spec, &top.state().ok()?).ok()?.map(Box::new);
+        let read = move || {
+            let mut sleeper = Box::new(Sleeper::new(&spec, &top.state().ok()?).ok()??);
+            sleeper.memory_bytes = top.memory_bytes() as u64;
+            Some(sleeper)
+        };
         self.scheduler.run(Work::Restore, read).await
     }
 

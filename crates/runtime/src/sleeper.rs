@@ -19,6 +19,8 @@ use crate::host::{RestingConsole, RestingStreams};
 /// [restore](crate::Program::restore) the program from the same checkpoint. Its times are uptimes of
 /// the incarnation that captured it.
 pub struct Sleeper {
+    /// The size of its guest's memory, without its files. Its state does not say that, so whoever has the layer does.
+    pub memory_bytes: u64,
     uptime: Duration,
     timer: Option<Duration>,
     alarm: Option<Duration>,
@@ -40,6 +42,7 @@ impl Sleeper {
             checkpoint::decode(&owner, spec.predecessor.as_deref(), state)?;
         let (Some(idle), host) = (idle, state.host) else { return Ok(None) };
         Ok(Some(Self {
+            memory_bytes: 0,
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
             timer: idle.timer_ns.map(Duration::from_nanos),
             alarm: host.next_alarm().map(|(_, due_ms)| Duration::from_millis(due_ms)),

@@ -139,7 +139,6 @@ impl Restorer {
         (recovery.fetch_us, recovery.drafts) = (stopwatch.lap_us(), replica.chain.drafts);
         if let Some(top) = replica.chain.layers.last().filter(|_| !replica.chain.is_unsettled) {
             replica.restored.sleeper = self.layers.sleeper(spec, top).await;
-            replica.restored.sleeper_bytes = top.memory_bytes() as u64;
         }
         if replica.restored.sleeper.is_some() { Ok(replica) } else { self.load(replica).await }
     }

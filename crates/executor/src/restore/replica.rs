@@ -46,8 +46,6 @@ pub struct Restored {
     pub recovery: Recovery,
     /// The program, if it has been idle since its checkpoint. It then has no worker.
     pub sleeper: Option<Box<Sleeper>>,
-    /// The size of that guest's memory.
-    pub sleeper_bytes: u64,
     /// Whether it is awake and its lineage names its parent's past, which is kept until it has a checkpoint.
     pub is_fresh_fork: bool,
     /// The last incarnation that ran it.

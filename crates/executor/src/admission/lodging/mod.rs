@@ -471,7 +471,7 @@ impl Lodging {
         self.lodgers.values().filter(|it| counts(it)).map(|it| self.capped(it.bytes)).sum()
     }
 
-    /// A size is a worker's word, and has the guest's files in it, of which a turn seldom reads many.
+    /// A live guest's size is its worker's word, and has its files in it, of which a turn seldom reads many.
     fn capped(&self, bytes: u64) -> u64 {
         bytes.min(self.measured.memory.room_bytes())
     }

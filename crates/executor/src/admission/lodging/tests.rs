@@ -223,6 +223,18 @@ fn a_sleeper_that_does_not_fit_beside_programs_in_use_is_reported_and_holds_up_n
     assert_eq!((&rig.woken, rig.lodging.crowded_out(rig.now)[0]), (&small, (large[0], 200 * MIB)));
 }
 
+/// Nothing says how much of its heap a guest will touch, and the leader moves programs in use only from 85%.
+#[test]
+#[should_panic = "a known issue"]
+fn a_sleeper_is_woken_if_its_whole_heap_fits_beside_the_programs_in_use() {
+    let mut rig = Rig::default();
+    (0..5).for_each(|_| _ = rig.in_use("chat", 140, STEP));
+    let large = rig.sleepers("chat", 220, 1);
+    rig.claim(&large, Claimant::Peer);
+    rig.play(seconds(30));
+    assert!(rig.woken == large, "a known issue");
+}
+
 #[test]
 fn a_refused_request_gives_back_its_place_or_its_memory_but_not_an_alarms_claim() {
     let mut rig = Rig::default();

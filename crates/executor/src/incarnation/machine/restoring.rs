@@ -47,7 +47,6 @@ impl Incarnation {
             stopped_at,
             recovery,
             sleeper,
-            sleeper_bytes,
             is_fresh_fork,
             has_forwarded_chunks,
             last_live,
@@ -72,7 +71,7 @@ impl Incarnation {
         }
         let origin = match (origin, sleeper) {
             (Origin::Assignment(attempts), Some(sleeper)) => {
-                self.actions.push_back(Action::Asleep(sleeper_bytes));
+                self.actions.push_back(Action::Asleep(sleeper.memory_bytes));
                 return self.adopt(now, sleeper, stopped_at, attempts);
             }
             (origin, _) => origin,
@@ -247,7 +246,7 @@ impl Incarnation {
             if self.is_needed(&asleep) || self.entry.keeps_awake() {
                 self.checkpointing(|it, _| it.stay_awake(now));
             } else {
-                self.actions.push_back(Action::Asleep(self.usage.memory_bytes));
+                self.actions.push_back(Action::Asleep(asleep.sleeper.memory_bytes));
                 self.drop_worker();
                 self.fall_asleep(asleep);
             }
@@ -392,6 +391,17 @@ mod tests {
             handle(Input::Secured(Ok(Some(sleeper_with_a_user()))));
             assert_eq!(matches!(incarnation.state, State::Live(_)), has_died);
         }
+    }
+
+    #[test]
+    fn a_sleeper_will_claim_its_heap_and_not_its_files() {
+        let (mut incarnation, mut sleeper) =
+            (successor_with_witness(ANCHOR), sleeper_with_a_user());
+        incarnation.handle(Duration::ZERO, Input::Restored(Box::new(Ok(Restored::default()))));
+        incarnation.handle(Duration::ZERO, Input::Event(Event::Agreed));
+        (incarnation.usage.memory_bytes, sleeper.memory_bytes) = (141 << 20, 1 << 20);
+        incarnation.handle(Duration::ZERO, Input::Secured(Ok(Some(sleeper))));
+        assert!(incarnation.actions.iter().any(|it| matches!(it, Action::Asleep(0x10_0000))));
     }
 
     fn successor_with_witness(witness: Boot) -> Incarnation {
