@@ -79,3 +79,21 @@ New limits no longer change it, so a rollback takes code away only from programs
 A spec of level 4 has no number. It matters only if revisions on both sides of a rollback's target have its code. The rollback then names the program and leaves it alone. When such a program hands over, it is noted under the earliest of those revisions, with which a later rollback drops the fewest turns.
 
 `ps` still shows the revision that a program is up to date with, which is for people. The spec of a way back that 0.5.0 stored with no segment is still made again from its revision.
+
+## What has been shown since
+
+**10,000 sequences** pass. The first such run after the changes above failed in three seeds. In two the model applied a finished wish again, once `--keep-code` had been withdrawn. In the third a rollback took back the limits that it had just restored from a hand-over, because a withdrawn revision repeated them.
+
+**The model catches the old logic.** It uses types that `0144717e` lacks, so it was not run there. Each of that version's rules was put back into this one in turn instead, for seeds 0 to 999.
+
+| The old rule | Seeds that fail | Of the 200 in CI |
+|---|---|---|
+| None | 0 | 0 |
+| Fatal code runs freely between a rollback's two steps | 74 | 12 |
+| A rewinding rollback goes to the last hand-over from a revision with a low enough number | 81 | 14 |
+| Beside a canary, the app goes by the revision before | 141 | 30 |
+| Every rollout ends the one before | 74 | 7 |
+| `retry` keeps its memory from no rollout | 7 | 2 |
+
+**One program went through 200 steps** as real processes, with `[history]` and a workspace: 102 upgrades, 32 rewinds to a random listed turn, 20 to before an upgrade, 22 rollbacks that kept the state and 24 that rewound. Its notes, its file and its code were compared with a model after each.
+`trace` then listed all 291 turns with no gap. The same seed ran on three clusters, each of which read a third of those turns and rewound to each, and all matched. After `rm` no object was left.

@@ -256,7 +256,8 @@ impl<'a> Aim<'a> {
     fn takes_limits_back(self, Program { spec, record, .. }: &Program, health: Health) -> Due {
         let (withdrawn, others): (Vec<&Revision>, _) =
             self.revisions.iter().partition(|it| self.withdraws(it.number));
-        let are_withdrawn = !others.iter().any(|it| it.app.specifies(spec))
+        let are_withdrawn = !self.rollout.is_of_level_4()
+            && !others.iter().any(|it| it.app.specifies(spec))
             && withdrawn.iter().any(|it| it.app.limits() == spec.limits());
         match health {
             _ if !are_withdrawn && !self.target.app.has_code_of(spec) => Due::Nothing,

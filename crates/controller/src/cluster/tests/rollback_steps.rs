@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use driftwood_protocol::control::{Assignment, Order, Outcome};
 use driftwood_protocol::upgrade::NotUpgraded;
-use driftwood_protocol::{Layer, ModuleHash};
+use driftwood_protocol::{Layer, ModuleHash, ProgramId};
 
 use super::rollbacks::{KEEP_STATE, REWIND, after_bad_release, roll_back};
 use super::rollouts::busy;
 use super::world::*;
 use crate::cluster::{Command, Steer};
-use crate::records::{App, Key};
+use crate::records::{App, Key, Rollout};
 use crate::view::{Hitch, ProgramState, Rewind, Rollback, RolloutKind, Upgrade, UpgradeApp};
 
 pub fn app(module: &str, more: &str) -> App {
@@ -328,4 +328,26 @@ fn a_rollback_that_level_4_stored_does_nothing_that_it_would_not_have_done_then(
         world.elect();
         assert_eq!((world.settled().rewound, world.state("p1")), (expected, ProgramState::Exited));
     }
+}
+
+#[test]
+fn a_rollback_that_level_4_stored_takes_no_limits_from_older_code() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.deploy_with("two", "memory = '64MiB'");
+    world.deploy_with("three", "memory = '256MiB'");
+    let id = world.incarnation("p0").program;
+    let keep_code = Upgrade { keep_code: true, ..Upgrade::default() };
+    world.command(Command::Upgrade("p0".into(), keep_code)).unwrap();
+    let mut revisions = world.cluster.apps.revisions("chat").unwrap().clone();
+    let kind = RolloutKind::Rollback { from: 3, rewinds: false };
+    revisions.set_rollout(Rollout::new(7, 2, kind, ProgramId(id.0 + 1)));
+    revisions.rollouts_mut().for_each(|it| it.serial = 1);
+    revisions.go_back(2);
+    world.cluster.set_revisions("chat", Some(revisions));
+    world.settled();
+    assert_eq!(world.memory_mib("p0"), 256);
+
+    roll_back(&mut world, KEEP_STATE).unwrap();
+    world.settled();
+    assert_eq!(world.memory_mib("p0"), 64);
 }
