@@ -506,6 +506,18 @@ mod tests {
         }
     }
 
+    /// The bug is open: see `journal/bugs/a-return-to-a-discarded-life-ran-its-timer-again.md`.
+    #[test]
+    #[should_panic = "its timer runs again"]
+    fn expected_failure_a_rewind_into_a_pause_that_has_since_ended_is_paused() {
+        let rewinds = vec![Turns { first: TurnNumber(2), last: TurnNumber(4) }];
+        let (past, mut end) = (Past { rewinds, ..Past::default() }, Sighting::default());
+        (end.carried.last_turn, end.carried.last_timers_turn) = (6, 3);
+        let (found, _) =
+            outcome(&past, Aim::Turn(TurnNumber(5)), false, &Sighting::default(), &end);
+        assert!(found.has_timers_turn, "its timer runs again");
+    }
+
     #[test]
     fn a_journal_without_marks_loses_its_last_input_unasked_only_if_that_is_seen_to_be_unanswered()
     {
