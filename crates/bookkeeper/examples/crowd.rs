@@ -36,17 +36,26 @@ impl Transport for Disks {
     }
 }
 
-/// Says that every entry is written, and that none is there to be read.
+/// Says that every entry is written. It has only the last one that came this way, for a write that is read back.
 async fn acknowledge(mut client: DuplexStream) -> io::Result<()> {
     const ADD: u8 = 1;
     const KEY_BYTES: usize = 20;
     const NO_ENTRY: u32 = 2;
+    let size = |bytes: &[u8]| u32::try_from(bytes.len()).unwrap_or(0).to_be_bytes();
+    let mut last = Vec::new();
     loop {
         let mut request = vec![0; client.read_u32().await? as usize];
         client.read_exact(&mut request).await?;
-        let (status, ids_at) = if request[1] == ADD { (0, 4 + KEY_BYTES) } else { (NO_ENTRY, 4) };
-        let head = [32_u32.to_be_bytes(), [request[0], request[1], 0, 0], status.to_be_bytes()];
-        client.write_all(&[head.as_flattened(), &request[ids_at..][..24]].concat()).await?;
+        let (status, body) = if request[1] == ADD {
+            last = request[4 + KEY_BYTES..].to_vec();
+            (0, last[..24].to_vec())
+        } else if last.starts_with(&request[4..20]) {
+            (0, [&request[4..28], &size(&last), &last].concat())
+        } else {
+            (NO_ENTRY, request[4..28].to_vec())
+        };
+        let answer = [&[request[0], request[1], 0, 0][..], &status.to_be_bytes(), &body].concat();
+        client.write_all(&[&size(&answer)[..], &answer].concat()).await?;
     }
 }
 
