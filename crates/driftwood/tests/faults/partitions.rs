@@ -152,9 +152,10 @@ fn a_program_that_fails_over_to_an_executor_without_the_metadata_store_goes_on_e
         })?;
         cluster.restart(&executors[0])?;
         println!("users were served again after {:.2?}", stall(&load)?);
-        assert!(
-            status(&cluster)?.problems.iter().any(|it| it.contains("reach the metadata store"))
-        );
+        // A race can be won before the island's first request has timed out.
+        wait::until("`status` to name the cut", || {
+            Ok(status(&cluster)?.problems.iter().any(|it| it.contains("reach the metadata store")))
+        })?;
         load.finish().map(drop)
     })
 }
