@@ -21,7 +21,7 @@ The dry run listed nothing, the upgrade succeeded, and the state was gone.
 
 ## The fix
 
-The start also notes what it leaves elsewhere, and each such place is a variable with a name: `create_app.conversation`, `routes.store`, `Agent.self` or `Agent.this`, and in Python `run_app.app`, the first argument of the library that serves. It can be kept like any other. One that exists several times can only be dropped.
+The start also notes what it leaves elsewhere, and each such place is a variable with a name: `create_app.conversation`, `routes.store`, `Agent.self` or `Agent.this`, and in Python the dict that Starlette, aiohttp or Flask gives a project, such as `Application._state`. It can be kept like any other. One that exists several times can only be dropped.
 Python finds closures and instances in the collector's list. TypeScript has none, so the build has constructors and functions with captured parameters report them. Both stop when the program first listens.
 What the project's text changes in its libraries' objects is found in the text, and compared with a copy.
 
@@ -34,14 +34,15 @@ What the project's text changes in its libraries' objects is found in the text, 
 | To name every changed instance that no variable reaches, in TypeScript | The seeded test showed instances that a variable had let go of. The engine cannot say that they are garbage, so one that began as a part of something is left to that. |
 | To keep functions in the start's copy | That kept garbage alive, which was then named. |
 
-A second independent review tried the fix on real processes, and found five faults in it.
+A second independent review tried the fix on real processes, and found eight faults in it.
 
 | | Now |
 |---|---|
 | **Python died in `listen`** if any object's class was unhashable. | Classes go by their ids, and any failure to note the start only refuses upgrades. |
 | **TypeScript kept 200 instances of each class alive,** so a job that went through large pages ran out of memory. A program that never listens paid 10 µs for each `new`. | The references are weak, there are 16, and a full list costs one lookup. |
 | A name that shadows another was lost, since esbuild renames it in the tree that we read. Locals had always had this. | The name is taken from the source. |
-| `app.state` was lost under `uvicorn.Server(…).run()`. | Starlette's `State` and aiohttp's `Application` are noted as the project's instances are. |
+| We first named the first argument of the library's call that serves (`8a6d02d9`). That missed `uvicorn.Server(…).run()`. It hid `start_server(agent.handle)`, whose call returns. And **the dry run proposed to keep aiohttp's routes,** so the new code served the old ones. | That is gone. Only the frameworks' own dicts for state are noted. |
+| 300,000 rows of a dataclass added 23 to 38 s to a Python start, and those with slots were never freed. | A class with over 200 instances is data. |
 | The added constructor misled awilix, which reads a class's text. | It has no parameters, and is left out where a base of the project's notes the instance. |
 
 ## What it costs
@@ -51,7 +52,7 @@ Some programs must name more than before, and the dry run says what. A Python st
 ## What is left
 
 - A library's own globals.
-- In Python, what is stored on any other library's object that neither a variable holds nor the serving call was given, and closures that are made after `listen`.
+- In Python, what is stored on any other library's object that no variable holds, such as an attribute of a factory's Flask app, and closures that are made after `listen`.
 - In TypeScript, an object literal that only a library holds, as in `serve({ history: [], fetch() { this.history… } })`, what is made after the turn in which it listens, and a class's instances after its sixteenth.
 
 **The tests** are in `carrying.py` and `carrying.mjs`, under `crates/driftwood/tests/languages`. The review's scripts showed each shape on real processes.

@@ -618,7 +618,7 @@ def what_a_factory_has_made_is_carried_or_named():
     for name, made, lives, check in [
         ("create.Handler.said", "class Handler:\n    said = []\n  return Handler", "app.said.append(1)", "app.said"),
         ("create.get.said", "def get(): pass\n  get.said = []\n  return get", "app.said.append(1)", "app.said"),
-        ("run_app.app", "return {'said': []}", "app['said'].append(1)", "app['said']"),
+        ("Agent.self", "return Agent().get", "app().append(1)", "app()"),
         ("Agent.self", "web.route = Agent().get", "web.route().append(1)", "web.route()"),
     ]:
         agent = "import web\nclass Agent:\n  def __init__(self): self.said = []\n  def get(self): return self.said\n"
@@ -679,20 +679,26 @@ def what_a_decorator_or_a_bound_method_holds_is_carried_or_named():
         carried(code, drop=[name])
 
 
-def the_state_of_a_frameworks_app_is_found_however_it_is_served():
+def the_state_of_a_frameworks_app_is_found_and_its_routes_are_not():
     code = """
         import web
-        exec("class State: pass", vars(web))
-        web.State.__module__ = "starlette.datastructures"
+        exec("class Application:\\n  def __init__(self): self._state, self.routes = {}, [iter([])]", vars(web))
         def create():
-            web.served = web.State()
-            web.served.said = []
-        create()
-    """.replace("web.served", "getattr(web, 'run_app').served")
-    lives = "web.run_app.served.said.append(1)"
+            app = vars(web)["Application"]()
+            type(app).__module__ = "aiohttp.web_app"
+            app._state["said"] = []
+            return app
+        web.run_app(create())
+    """
+    lives = "app._state['said'].append(1)"
     carried(code)
-    stopped(409, ["`State.self`"], code, lives=lives)
-    carried(code, lives=lives, keep=["State.self.said"], check="assert web.run_app.served.said == [1]")
+    assert proposal(code, lives=lives) == {"keep": ["Application._state"], "drop": [], "undecided": {}}
+    carried(code, lives=lives, keep=["Application._state"], check="assert app._state == {'said': [1]}")
+
+
+def the_start_notes_no_row_of_a_table():
+    code = "class Row:\n  __slots__ = ()\n  def __del__(self): freed.append(1)\nfreed, rows = [], [Row() for _ in range(6000)]"
+    carried(code, lives="rows.clear(); assert len(freed) == 6000", drop=["rows", "freed"])
 
 
 def no_class_ends_a_program_as_its_start_is_noted():

@@ -3,6 +3,7 @@
 What is made after the program listens belongs to a connection, a suspended function or a variable.
 """
 
+import collections
 import gc
 import sys
 import types
@@ -25,8 +26,14 @@ from .kinds import (
 from .source import is_own, module_of
 from .stateless import is_stateless
 
-# What frameworks give a project to store in. It may be served in ways that no frame shows.
-APPS_STATES = [("starlette.datastructures", "State"), ("aiohttp.web_app", "Application")]
+# By module and class, the dict that a framework gives a project to store in. The rest of an app is code, such as its routes.
+APPS_STORES = {
+    ("starlette.datastructures", "State"): "_state",
+    ("aiohttp.web_app", "Application"): "_state",
+    ("flask.app", "Flask"): "config",
+}
+# A class or a function that the start has called more often makes data, such as a table's rows.
+MADE_MAX = 200
 
 # By id, the project's functions and classes that a function has made, and its classes' instances.
 _made: dict[int, Callable[[], Any]] = {}
@@ -48,10 +55,14 @@ class Spot(NamedTuple):
 
 def note() -> None:
     objects = gc.get_objects()
-    kinds = {id(it) for it in kinds_of(objects) if it is types.FunctionType or issubclass(it, type) or _is_wanted(it)}
+    counts = collections.Counter(map(id, map(type, objects)))
+    kinds = {id(it) for it in kinds_of(objects) if _is_code_or_few(it, counts[id(it)])}
+    closures = collections.Counter[types.CodeType]()
     for it in [it for it in objects if id(type(it)) in kinds]:
         if type(it) is types.FunctionType:
-            is_wanted = "<locals>" in it.__code__.co_qualname and module_of(it.__code__.co_filename) is not None
+            code = it.__code__
+            is_wanted = "<locals>" in code.co_qualname and closures[code] < MADE_MAX and module_of(code.co_filename) is not None
+            closures.update([code] if is_wanted else [])
         elif issubclass(type(it), type):
             is_wanted = "<locals>" in it.__qualname__ and _is_own(it)
         else:
@@ -60,8 +71,13 @@ def note() -> None:
             _made[id(it)] = weakref.ref(it) if type(it).__weakrefoffset__ else _holding(it)
 
 
-def _is_wanted(cls: type) -> bool:
-    return _is_own(cls) or (getattr(cls, "__module__", None), cls.__name__) in APPS_STATES
+def _is_code_or_few(cls: type, instances: int) -> bool:
+    return cls is types.FunctionType or issubclass(cls, type) or instances <= MADE_MAX and (_is_own(cls) or bool(_store_of(cls)))
+
+
+def _store_of(cls: type) -> str | None:
+    module = getattr(cls, "__module__", None)
+    return APPS_STORES.get((module, cls.__name__)) if type(module) is str else None
 
 
 def _is_own(cls: type) -> bool:
@@ -88,9 +104,10 @@ def spots() -> Iterator[Spot]:
         elif issubclass(type(it), type):
             held = _public(attributes(it)).items()
             yield from [Spot(_name(_file_of(it), it.__qualname__, key), it, key, value) for key, value in held if _is_data(value)]
-    yield from _served()
     for it in alive:
-        if not is_code(it):
+        if store := _store_of(type(it)):
+            yield from [Spot(f"{type(it).__name__}.{store}", it, store, held) for key, held in attributes(it).items() if key == store]
+        elif not is_code(it):
             yield Spot(_name(_file_of(type(it)), type(it).__qualname__, "self"), None, "self", it)
 
 
@@ -105,19 +122,6 @@ def _in_function(function: types.FunctionType) -> Iterator[Spot]:
     for name, value in _public(vars(function)).items():
         if _is_data(value):
             yield Spot(_name(code.co_filename, code.co_qualname, name), function, name, value, function)
-
-
-def _served() -> Iterator[Spot]:
-    """What the project has handed to the library that has called us, as in `run(create_app())`."""
-    frame = sys._getframe()
-    while caller := frame.f_back:
-        code = frame.f_code
-        if code.co_argcount and module_of(code.co_filename) is None and module_of(caller.f_code.co_filename) is not None:
-            name = code.co_varnames[0]
-            value = frame.f_locals.get(name)
-            if not is_leaf(value) and type(value) is not types.CoroutineType:
-                yield Spot(f"{code.co_name}.{name}", None, name, value)
-        frame = caller
 
 
 def _public(held: dict[str, Any]) -> dict[str, Any]:
