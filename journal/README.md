@@ -188,6 +188,15 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The full load with histories](the-full-load-with-histories.md)
 - [What an heir waits for](what-an-heir-waits-for.md)
 - [A rack's loss with full histories, against 0.5.0](a-rack-with-full-histories.md)
+- [A flooded program](a-flooded-program.md)
+- [A quiet app beside a burst](a-quiet-app-beside-a-burst.md)
+- [A soak that judges each figure by its own bound](a-soak-by-bounds.md)
+- [What an overloaded metadata store does](an-overloaded-metadata-store.md)
+- [Why the past still has a fallback and a refuge](forms-of-the-past.md)
+- [Packs of names](packs-of-names.md)
+- [Reserving memory](reserving-memory.md)
+- [Six independent reviews before 0.6.0](reviews-before-0.6.0.md)
+- [The full load with full histories](the-full-load-with-full-histories.md)
 
 ## Replaced decisions
 

@@ -709,3 +709,34 @@ The independent reviews that found these were made by models.
 - [The metadata store did not recover from overload](the-metadata-store-did-not-recover-from-overload.md)
 - [`trace` showed three more forms of a secret](trace-showed-three-more-forms-of-a-secret.md)
 - [The dashboard forgot where a rollback was to go](the-dashboard-forgot-where-a-rollback-was-to-go.md)
+- [A 503 came after 5.5 s](a-503-came-after-5-5-s.md)
+- [A cluster hung as it started on a busy machine](a-cluster-hung-as-it-started-on-a-busy-machine.md)
+- [A flooded program stalled its users](a-flooded-program-stalled-its-users.md)
+- [A fork or a rewind stored its whole interpreter](a-fork-stored-its-interpreter.md)
+- [A key was retired under an absent executor](a-key-was-retired-under-an-absent-executor.md)
+- [A project's files were counted once for each program](a-projects-files-were-counted-for-each-program.md)
+- [A release that exited with 0 could not be rolled back](a-release-that-exited-with-0-could-not-be-rolled-back.md)
+- [A return to a discarded life ran its timer again](a-return-to-a-discarded-life-ran-its-timer-again.md)
+- [A rewind straight after a rewind dropped a turn without naming it](a-rewind-after-a-rewind-dropped-a-turn-unnamed.md)
+- [A rollback revived a program that had failed before the release](a-rollback-revived-a-program-that-had-failed-before.md)
+- [A rollback skipped a revision whose jobs had finished](a-rollback-skipped-a-revision-whose-jobs-had-finished.md)
+- [A sleeper claimed its whole workspace, and was never woken](a-sleeper-claimed-its-whole-workspace.md)
+- [A strict program paid a sync for each reading of its clock](a-strict-program-paid-a-sync-for-each-reading.md)
+- [An executor's key made an administrator](an-executors-key-made-an-administrator.md)
+- [An outage of the journal used up an exited program's wait for its users](an-outage-used-up-an-exits-wait.md)
+- [A failure that was undone kept an old key from being retired](an-undone-failure-kept-an-old-key.md)
+- [An upgrade abandoned a debounced function](an-upgrade-abandoned-a-debounced-function.md)
+- [An upgrade gave values that the new code never has](an-upgrade-gave-values-that-the-new-code-never-has.md)
+- [An upgrade lost what no variable held](an-upgrade-lost-what-no-variable-held.md)
+- [An upgrade without new code did not make `NAME-left-N` an ordinary fork](an-upgrade-without-new-code-left-a-fork-owned.md)
+- [Go gave a request up without looking for its answer](go-gave-a-request-up-without-looking.md)
+- [Going back gave a program a rule that had been withdrawn](going-back-gave-back-a-withdrawn-rule.md)
+- [A removed program's files waited behind a sweep](leftovers-waited-behind-a-sweep.md)
+- [A program's limits decided which revision it was taken to have](limits-decided-which-revision-a-program-had.md)
+- [A `POST` that had been carried out came back as `not-sent`](not-sent-after-a-redirect.md)
+- [Races ignored who had a program's files](races-ignored-who-had-the-files.md)
+- [The first executor back took more than fit, and then kept more than it could wake](the-first-executor-back-kept-more-than-it-could-wake.md)
+- [The step from 0.5.0 rewound a program by itself](the-step-from-0.5.0-rewound-a-program.md)
+- [What commands did not say of an end, a rollback and an upgrade](three-things-that-commands-did-not-say.md)
+- [`trace` forgot the secrets of former children](trace-forgot-the-secrets-of-former-children.md)
+- [Waking sleepers overfilled memory, and programs in use were stopped](waking-sleepers-overfilled-memory.md)

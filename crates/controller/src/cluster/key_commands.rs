@@ -2,8 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use driftwood_protocol::ProgramId;
-
 use super::keys::CensusList;
 use super::{Census, Cluster, Expected, Output};
 use crate::view::RefusalKind::Conflict;
@@ -37,11 +35,6 @@ impl Cluster {
 
     pub(super) fn handle_census(&mut self, mut census: Result<Census, String>) {
         if let Ok(census) = &mut census {
-            for (id, object, key) in std::mem::take(&mut census.consoles) {
-                if !self.has_outlived_console(id, &object) {
-                    *census.objects.entry(key).or_default() += 1;
-                }
-            }
             // A census reads only the end of each object.
             census.unseen.extend(self.audit.all_damage().cloned());
             census.unseen.sort_unstable();
@@ -52,14 +45,6 @@ impl Cluster {
         }
         self.keys.handle_census(census, self.now);
         self.progressed = true;
-    }
-
-    /// Whether the program has been brought back since it left that `object`, which nothing reads or writes again.
-    fn has_outlived_console(&self, id: ProgramId, object: &str) -> bool {
-        let Some(program) = self.fleet.program(id) else { return self.fleet.is_long_sleeper(id) };
-        let its_own = [id.console_key(&program.spec.uid), id.level_1_console_key()];
-        let has_ended = program.records().any(|it| it.outcome.is_some());
-        !(has_ended && its_own.iter().any(|it| it == object))
     }
 
     pub(super) fn retire_keys(&mut self) -> Result<(), Refusal> {

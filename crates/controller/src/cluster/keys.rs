@@ -93,8 +93,6 @@ impl CensusList {
 #[derive(Debug, Default)]
 pub struct Census {
     pub objects: BTreeMap<KeyId, usize>,
-    /// These are not in that count, since only the leader knows which still matter.
-    pub consoles: Vec<(ProgramId, String, KeyId)>,
     /// By the key of their oldest entry.
     pub logs: BTreeMap<KeyId, usize>,
     /// Expected objects that are missing or corrupt. A backup of one may be under any key.

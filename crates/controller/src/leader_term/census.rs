@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use driftwood_checkpoint::Error::{Corrupt, NotFound};
-use driftwood_protocol::audit::{Object, Subject};
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::{Boot, KeyId};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -39,15 +39,8 @@ pub async fn take(stores: Stores, expected: Expected) -> Result<Census, String> 
     let mut seen = BTreeSet::new();
     while let Some(found) = found.try_next().await? {
         if let Some((object, key)) = found {
-            match Subject::of_key(&object) {
-                Some(Subject::Program(id)) if id.is_console_key(&object) => {
-                    census.consoles.push((id, object, key));
-                }
-                _ => {
-                    *census.objects.entry(key).or_default() += 1;
-                    seen.insert(object);
-                }
-            }
+            *census.objects.entry(key).or_default() += 1;
+            seen.insert(object);
         }
     }
     census.unseen.extend(expected.objects.iter().filter(|it| !seen.contains(&it.key())).cloned());

@@ -116,21 +116,6 @@ fn no_key_is_retired_while_an_executor_is_down_whose_files_may_need_it() {
 }
 
 #[test]
-fn a_console_keeps_its_key_only_until_its_program_is_brought_back() {
-    let mut world = rotated_twice();
-    world.end("p0", driftwood_protocol::control::Outcome::Failed("it trapped".into()));
-    world.pass(secs(1));
-    let console = |name, uid: Option<&str>, key| {
-        let spec = &world.cluster.named_program(name).unwrap().spec;
-        (spec.id, spec.id.console_key(uid.unwrap_or(&spec.uid)), KeyId(key))
-    };
-    // One has been retried, and one was rewound before it failed again.
-    let consoles =
-        vec![console("p1", None, 1), console("p0", Some("earlier"), 1), console("p0", None, 2)];
-    assert_eq!(retire(&mut world, Census { consoles, ..Census::default() }), [2, 3]);
-}
-
-#[test]
 fn no_key_is_retired_while_a_layer_that_is_named_cannot_be_seen() {
     let mut world = rotated_twice();
     let program = world.incarnation("p0").program;
