@@ -200,17 +200,23 @@ impl Roster {
     }
 
     /// Reports that are due. `chunks` counts what each incarnation's program has written.
+    ///
+    /// While the log is `stalled` no program can add to it, so each is as good as idle. If the journal is full,
+    /// it may hold nothing else that can go.
     pub fn poll_reports(
         &mut self,
         now: Duration,
+        stalled: Duration,
         chunks: impl Fn(Incarnation) -> u64,
     ) -> Vec<Report> {
         let reports = self.unsettled.iter().filter_map(|&id| {
             let entry = self.entries.get_mut(&id).filter(|entry| entry.ask_at <= now)?;
             entry.ask_at = now + REPEAT_AFTER;
             let History { latest, fallback, .. } = &entry.confirmed;
-            let is_idle = fallback.is_some() && chunks(id) == latest.checkpoint.chunks;
-            entry.request(id).or(is_idle.then_some(Report::DropFallback(id)))
+            let is_idle = chunks(id) == latest.checkpoint.chunks || stalled >= FALLBACK_KEPT_FOR;
+            entry
+                .request(id)
+                .or((fallback.is_some() && is_idle).then_some(Report::DropFallback(id)))
         });
         reports.collect()
     }
@@ -299,7 +305,10 @@ mod tests {
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history.clone());
         assert_eq!(watermarks(&mut roster, 100, 5), (100, 10));
-        assert_eq!(roster.poll_reports(FALLBACK_KEPT_FOR, |_| 5), [Report::DropFallback(ID)]);
+        assert_eq!(
+            roster.poll_reports(FALLBACK_KEPT_FOR, Duration::ZERO, |_| 5),
+            [Report::DropFallback(ID)]
+        );
 
         history.fallback = None;
         roster.handle_saved(NOW, ID, history);
@@ -309,16 +318,26 @@ mod tests {
     }
 
     #[test]
+    fn a_busy_program_gives_its_fallback_up_only_once_the_log_has_long_been_stalled() {
+        let (mut roster, mut history) = started();
+        history.advance(checkpoint(5), Position(50));
+        roster.handle_saved(NOW, ID, history);
+        assert_eq!(roster.poll_reports(FALLBACK_KEPT_FOR, FALLBACK_KEPT_FOR / 2, |_| 9), []);
+        let reports = roster.poll_reports(FALLBACK_KEPT_FOR * 2, FALLBACK_KEPT_FOR, |_| 9);
+        assert_eq!(reports, [Report::DropFallback(ID)]);
+    }
+
+    #[test]
     fn a_long_computation_stops_pinning_the_log_once_closed_spans_name_its_records() {
         let (mut roster, mut history) = started();
         let checkpointed =
             roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None, None).unwrap();
         roster.handle_long_computation(NOW, ID, Position(60), 9);
-        assert_eq!(roster.poll_reports(NOW, |_| 9), [checkpointed]);
+        assert_eq!(roster.poll_reports(NOW, Duration::ZERO, |_| 9), [checkpointed]);
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history.clone());
         assert_eq!(
-            roster.poll_reports(REPEAT_AFTER, |_| 9),
+            roster.poll_reports(REPEAT_AFTER, Duration::ZERO, |_| 9),
             [Report::LongComputation(ID, Position(60))]
         );
         assert_eq!(watermarks(&mut roster, 100, 9), (50, 10));
@@ -335,10 +354,10 @@ mod tests {
         let report =
             roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None, None).unwrap();
         assert!(roster.handle_assign(NOW, ID, history.clone()).contains(&report));
-        assert_eq!(roster.poll_reports(REPEAT_AFTER, |_| 9), [report]);
+        assert_eq!(roster.poll_reports(REPEAT_AFTER, Duration::ZERO, |_| 9), [report]);
 
         history.advance(checkpoint(5), Position(50));
         roster.handle_saved(NOW, ID, history);
-        assert_eq!(roster.poll_reports(FALLBACK_KEPT_FOR, |_| 9), []);
+        assert_eq!(roster.poll_reports(FALLBACK_KEPT_FOR, Duration::ZERO, |_| 9), []);
     }
 }

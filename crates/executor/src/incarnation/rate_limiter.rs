@@ -49,7 +49,11 @@ impl RateLimiter {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.paused_until.is_some() || self.unsynced >= UNSYNCED_MAX
+        self.paused_until.is_some() || self.awaits_journal()
+    }
+
+    pub fn awaits_journal(&self) -> bool {
+        self.unsynced >= UNSYNCED_MAX
     }
 }
 

@@ -34,7 +34,7 @@ impl Supervisor {
             .for_each(|it| self.roster.handle_activity(it.id));
         let chunks = |id: Incarnation| self.slots[&id.program].gauges.get().chunks;
         vitals.watermarks = self.roster.watermarks(durable, chunks);
-        let reports = self.roster.poll_reports(now, chunks);
+        let reports = self.roster.poll_reports(now, self.ports.log.stalled_for(), chunks);
         self.report(reports);
         self.ports.restorer.tails.expire();
         self.ports.restorer.recent.expire();

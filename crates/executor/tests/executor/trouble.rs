@@ -40,6 +40,19 @@ async fn what_was_written_during_a_long_cut_outlives_a_stop() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_program_that_has_long_waited_for_the_journal_lets_its_fallback_go_and_runs_on() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'a').await;
+    rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
+    let bookies = rig.bookies.clone();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    user.say(b'z').await;
+    rig.until(|report| matches!(report, Report::DropFallback(_))).await;
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+    assert_eq!(rig.during(user.hear()).await, b'z');
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_was_written_outlives_a_stop_or_a_trap_in_a_long_outage_of_the_journal() {
     for is_trap in [false, true] {
         let (mut rig, mut user) = Rig::with_user().await;

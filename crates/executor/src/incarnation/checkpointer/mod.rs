@@ -14,6 +14,9 @@
 //! keep the log from being trimmed, so its span is split. A checkpoint from before the split would
 //! undo that after the log has been trimmed. So a split waits for the upload that is under way, and no
 //! upload begins until the capture is over, when a draft from after the split lies on top.
+//!
+//! **A journal that takes no writes holds up no upload.** It may be full, and only newer checkpoints make room in
+//! it. So when a capture has waited long for the journal, the draft before it is stored ahead of its time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,6 +38,8 @@ use crate::scheduler::{LARGE_BYTES, Work};
 const HEAP_BYTES: u64 = 32 << 20;
 /// A sleeper with a checkpoint this small stores it whole, since a wake from the store pays for each object.
 const ONE_OBJECT_BYTES: u64 = 1 << 20;
+/// Longer than a journal node takes to be replaced, so that no passing fault has every program stored at once.
+const JOURNAL_AWAITED_FOR: Duration = Duration::from_secs(15);
 
 /// What the worker is doing for us.
 enum Step {
@@ -44,6 +49,7 @@ enum Step {
     Deferred(Demand, Option<Duration>),
     /// It becomes a draft once it has been compressed, and the records before it are durable.
     Taken {
+        at: Duration,
         is_base: bool,
         chunks: u64,
         from: Option<Position>,
@@ -62,6 +68,8 @@ pub struct Checkpointer {
     draft: Option<Point>,
     captures: u64,
     step: Step,
+    /// Whether a split has been asked for since the newest draft was captured.
+    has_split: bool,
     /// The capture that is being stored, and the one that is being checked for sleep.
     upload: Option<Point>,
     securing: Option<Moment>,
@@ -96,6 +104,7 @@ impl Checkpointer {
             draft,
             captures,
             step: Step::Idle,
+            has_split: false,
             upload,
             securing,
             lost,
@@ -177,7 +186,8 @@ impl Checkpointer {
         let met = self.being_met();
         self.policy.handle_capture(now, pause, met);
         self.captured_bytes = Some(self.policy.guest_bytes());
-        self.step = Step::Taken { is_base: met == Demand::Base, chunks, from: None, object: None };
+        let is_base = met == Demand::Base;
+        self.step = Step::Taken { at: now, is_base, chunks, from: None, object: None };
         actions.push_back(Action::Sync(Awaiting::Draft));
     }
 
@@ -299,11 +309,12 @@ impl Checkpointer {
 
     /// When [`Self::handle_timeout`] has something to do.
     pub fn deadline(&self, around: &Conditions, guest: Guest) -> Option<Duration> {
-        match self.step {
+        let next = match self.step {
             Step::Idle => self.next_task(around, guest).map(|(at, _)| at),
             Step::Deferred(_, split_at) => split_at.filter(|_| self.upload.is_none()),
             Step::Requested(_) | Step::Taken { .. } => None,
-        }
+        };
+        next.into_iter().chain(self.early_upload(around).map(|(at, _)| at)).min()
     }
 
     /// Does what is due, for a program that has so many `chunks`.
@@ -315,8 +326,12 @@ impl Checkpointer {
         chunks: u64,
     ) -> Option<Action> {
         self.deadline(around, guest).filter(|at| *at <= now)?;
+        if let Some((_, draft)) = self.early_upload(around).filter(|(at, _)| *at <= now) {
+            // The policy is not told: it has counted the capture that waits, which the store will still lack.
+            return Some(self.store(draft, guest));
+        }
         if let Step::Deferred(_, split_at) = &mut self.step {
-            *split_at = None;
+            (*split_at, self.has_split) = (None, true);
             return Some(Action::Sync(Awaiting::Split(chunks)));
         }
         let (_, task) = self.next_task(around, guest)?;
@@ -326,17 +341,34 @@ impl Checkpointer {
         Some(match (task, self.draft, self.tip()) {
             (Task::Store, Some(draft), _) => {
                 self.policy.handle_storing(now);
-                self.upload = Some(draft);
-                let stored_bytes: u64 = self.checkpoint.layers.iter().map(|it| it.bytes).sum();
-                let is_whole =
-                    self.is_lost() || guest == Guest::Asleep && stored_bytes <= ONE_OBJECT_BYTES;
-                let below = if is_whole { Vec::new() } else { self.checkpoint.layers.clone() };
-                let is_urgent = self.hurry.is_some_and(|(_, is_urgent)| is_urgent);
-                Action::Store { below, top: draft.moment, is_urgent }
+                self.store(draft, guest)
             }
             (Task::Sleep, _, Some(tip)) => Action::Secure(*self.securing.insert(tip)),
             _ => self.capture(),
         })
+    }
+
+    fn store(&mut self, draft: Point, guest: Guest) -> Action {
+        self.upload = Some(draft);
+        let stored_bytes: u64 = self.checkpoint.layers.iter().map(|it| it.bytes).sum();
+        let is_whole = self.is_lost() || guest == Guest::Asleep && stored_bytes <= ONE_OBJECT_BYTES;
+        let below = if is_whole { Vec::new() } else { self.checkpoint.layers.clone() };
+        let is_urgent = self.hurry.is_some_and(|(_, is_urgent)| is_urgent);
+        Action::Store { below, top: draft.moment, is_urgent }
+    }
+
+    /// The draft to store, and when, if the capture after it is still waiting for the journal by then.
+    fn early_upload(&self, around: &Conditions) -> Option<(Duration, Point)> {
+        let waits_since = match self.step {
+            Step::Idle => None,
+            Step::Taken { at, from: None, .. } => Some(at),
+            Step::Requested(_) | Step::Deferred(..) | Step::Taken { .. } => around.held_up_since,
+        }?;
+        let is_sound =
+            !self.is_lost() && self.being_met().max(self.policy.demanded()) < Demand::Base;
+        let may_store = is_sound && !self.has_split && self.upload.is_none();
+        let draft = self.draft.filter(|it| may_store && it.moment.epoch == self.span.epoch)?;
+        Some((waits_since + JOURNAL_AWAITED_FOR, draft))
     }
 
     fn is_lost(&self) -> bool {
@@ -388,12 +420,14 @@ impl Checkpointer {
     }
 
     fn finish_draft(&mut self) -> Option<Action> {
-        let Step::Taken { is_base, chunks, from: Some(from), object: Some(ref object) } = self.step
+        let Step::Taken { is_base, chunks, from: Some(from), object: Some(ref object), .. } =
+            self.step
         else {
             return None;
         };
         let (object, resume) = (object.clone(), Resume { chunks, from });
         self.captures += 1;
+        self.has_split = false;
         let capturer = Tag::of(self.span.log).capturer();
         let top = Moment { epoch: self.span.epoch, serial: self.captures, capturer };
         let after = self.tip().filter(|_| !is_base);

@@ -296,3 +296,51 @@ fn a_shortage_of_cores_puts_off_no_draft_for_a_standby_and_none_that_saves_a_lon
     assert_eq!(under(Standing::Fed(Duration::ZERO)), [2, 2, 0]);
     assert_eq!(under(Standing::Unfed), [15, 15, 0]);
 }
+
+#[test]
+fn a_capture_that_waits_for_the_journal_has_the_draft_before_it_stored() {
+    let mut rig = Rig::checkpointed();
+    rig.draft();
+    rig.chunk();
+    assert!(matches!(rig.next(), Some(Action::Capture { .. })));
+    rig.checkpointer.handle_captured(rig.now, Duration::ZERO, rig.chunks, &mut rig.actions);
+    rig.checkpointer.handle_compressed(Bytes::from("layer").into(), &mut rig.actions);
+    let captured_at = rig.now;
+
+    let layers = rig.begin_store();
+    assert_eq!(rig.now - captured_at, JOURNAL_AWAITED_FOR);
+    assert!(rig.next().is_none());
+    rig.finish_store(layers);
+    assert_eq!(rig.checkpointer.checkpoint().chunks, 2);
+    assert!(rig.next().is_none());
+
+    let stored = rig.checkpointer.tip();
+    rig.checkpointer.handle_draft_synced(Position(3), &mut rig.actions);
+    assert!(matches!(rig.actions.back(), Some(Action::Hold(label, _)) if label.after == stored));
+    rig.store();
+    assert_eq!(rig.checkpointer.checkpoint().chunks, 3);
+}
+
+#[test]
+fn a_capture_that_is_not_answered_has_a_draft_stored_only_if_the_journal_holds_its_worker_up() {
+    let mut rig = Rig::checkpointed();
+    rig.draft();
+    rig.chunk();
+    assert!(matches!(rig.next(), Some(Action::Capture { .. })));
+    assert!(rig.next().is_none());
+
+    let around = Conditions { held_up_since: Some(rig.now), ..Conditions::default() };
+    assert!(matches!(rig.next_under(|_| around), (15, Action::Store { .. })));
+}
+
+#[test]
+fn no_wait_for_the_journal_has_a_draft_from_before_a_split_stored() {
+    let mut rig = Rig::checkpointed();
+    rig.draft();
+    rig.chunk();
+    assert!(matches!(rig.next(), Some(Action::Capture { .. })));
+    rig.checkpointer.handle_deferred(rig.now);
+    assert!(matches!(rig.next(), Some(Action::Sync(Awaiting::Split(_)))));
+    rig.checkpointer.handle_captured(rig.now, Duration::ZERO, rig.chunks, &mut rig.actions);
+    assert!(rig.next().is_none());
+}

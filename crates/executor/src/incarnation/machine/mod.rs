@@ -457,7 +457,10 @@ impl Incarnation {
                 self.handle_work(now);
                 self.command(Command::Synced);
             }
-            Awaiting::RateLimiter => self.limiter.handle_synced(),
+            Awaiting::RateLimiter => {
+                self.limiter.handle_synced();
+                self.around.held_up_since.take_if(|_| !self.limiter.awaits_journal());
+            }
             Awaiting::Draft => {
                 self.checkpointing(|it, actions| it.handle_draft_synced(entry, actions));
             }
