@@ -20,6 +20,7 @@
 
 - No trim is logged as failed, and each node's collector kept running.
 - When the first node filled, the checkpoint before the latest was from 22:42:41 or earlier for a tenth of the programs, by listings that were up to 16 s apart.
+- The store was slow from 22:42:20 on: first checkpoints took 82 s at the median and 180 s for 90%. From 22:47:17 `status` named old programs whose histories were not being kept. Both can only have made the logs longer, and we do not know by how much.
 - `status` said nothing of the disks until a node was read-only. From then on it named them.
 - The metadata nodes' disks were 10% full.
 
@@ -27,7 +28,7 @@
 
 **Why they filled.** A log is kept back to the oldest fallback of its executor's programs, which is the checkpoint before the latest. Checkpoints are up to 180 s apart, so that is six minutes, and longer if uploads are late.
 With about 130 programs each, nearly every executor had one of that tenth, so nearly all that was ever written was still needed. The disks held 350 s. At the full pace a node takes 35 to 45 MB a second, so it needs about 16 GB.
-We found no regression: the rule is old, and the last run's load ended after 227 s. Watermarks were not recorded, so the logs do not exclude a second fault that kept trimming back.
+That needs no regression: the rule is old, and the last run's load ended after 227 s. Watermarks were not recorded, so the logs do not exclude a second fault that kept trimming back.
 
 **Why they stayed full.** Only newer checkpoints let a log go. A busy program is captured every few seconds, a capture waits until the records before it are durable, and no upload began while a capture was under way.
 So within seconds every busy program was waiting for the journal, each with a durable draft that nobody stored. A fallback was dropped only for a program that had written nothing since its checkpoint.
