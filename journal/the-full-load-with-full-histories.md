@@ -13,7 +13,7 @@ One machine cannot answer these. The collapse came from the sessions of 400 node
 
 ## The answers
 
-**The run failed.** Six minutes after the first start, every journal node's disk was full, and the whole fleet stopped serving and stayed so. That happened as the first rack was cut off, but the first nodes were read-only before the cut.
+**The run failed.** Six minutes after the first start, every journal node's disk was full, and [the whole fleet stopped serving](bugs/the-fleet-stopped-after-the-loss-of-a-rack.md) and stayed so. That happened as the first rack was cut off, but the first nodes were read-only before the cut. By the code, a log is kept for six minutes, and the disks that we chose held less. The last run had ended sooner.
 All 60 labs reported a stall as a broken promise, and none verified its heaps. Nor were the histories full: **no program can have had more than 16 points of the 64.**
 
 | Question | Answer |
@@ -120,7 +120,7 @@ The leader's ticks were at most 0.25 s apart during that loss, and once up to 1 
 
 ## What stands in the way
 
-1. **The journal fills** if its records are not let go, with no warning, and the fleet does not come back by itself. That comes before any more speed.
-2. **The store does far less than is asked of it while its machines idle.** That kept the metadata store up, but first checkpoints, deploys and deletions were all late.
+1. **The journal fills with no warning.** At the full pace a node needs about 16 GB. A full journal [now makes room](bugs/the-fleet-stopped-after-the-loss-of-a-rack.md#the-fix) on one machine, but it is not shown that this fleet would have come back. That comes before any more speed.
+2. **The store does far less than is asked of it while its machines idle.** That may be what kept the metadata store up, but first checkpoints, deploys and deletions were all late.
 3. **The rig** should stop a run whose disks are filling or whose ageing has failed. Both showed minutes before the first cut. It should also report without the labs' own reports.
 4. Questions 2 to 4 need another run.
