@@ -299,6 +299,9 @@ class Run:
             ):
                 return
             views = {view["name"]: view for view in await self.api("GET", "programs")}
+            # The backup may have caught a quota of no turns.
+            for app in {view["app"] for view in views.values()}:
+                await self.cmd("quota", "set", app, "--turns", "unlimited")
             for phase in ("held", "released"):
                 await asyncio.sleep(8)
                 for p in self.steady:
