@@ -20,3 +20,12 @@
 The bounds in MB are for peaks, and are well above the medians of the two long soaks. A figure now counts as growing only if the last quarter has over a quarter of its rise, where a steady leak has half. The visiting labs share one app, whose ten revisions are there after ten minutes.
 
 A run of four minutes, to try the script, made 4,800 tombstones an hour. That is the rate of the earlier soaks' growth.
+
+## What it still lets pass
+
+A second reader found it looser than the old check in four ways.
+
+- Leaked names inside packs add no znodes. Count the store's objects too.
+- A leak of one znode for each boot can hide under the bounds of 100 and 200.
+- A failure to measure a journal or store node's live heap passes in silence.
+- A run of 25 minutes is about a fifth as sensitive to slow leaks as one of two hours.

@@ -24,6 +24,12 @@ They found fifteen more. Eight were new, and were made by the fixes.
 
 Each has a fix, which no further review has tried.
 
+## Storms after the fixes
+
+On `e61bec15`, the recorder passed seeds 9211, with power cuts, and 9212, with strict programs and TLS. Two mixed storms failed through faults of the checker.
+In 9201 the backup had caught a quota of no turns, so no restored program could be read. The storm now lifts those quotas.
+In 9202 six answered records seemed lost, though all were in every later snapshot. `check_back.py` orders records by the guest's clock, which stands still while a program is paused. **That is not mended.** It should take the client's own times as a lower bound.
+
 ## Leads that nobody has followed
 
 - Two resuming requests got the final 502, and began about 2 s later. One ended after its user's next request.

@@ -740,3 +740,4 @@ The independent reviews that found these were made by models.
 - [What commands did not say of an end, a rollback and an upgrade](three-things-that-commands-did-not-say.md)
 - [`trace` forgot the secrets of former children](trace-forgot-the-secrets-of-former-children.md)
 - [Waking sleepers overfilled memory, and programs in use were stopped](waking-sleepers-overfilled-memory.md)
+- [The fleet stopped after the loss of a rack](the-fleet-stopped-after-the-loss-of-a-rack.md)
